@@ -25,8 +25,8 @@
     <module>client</module>
     <module>transport</module>
     <module>replica</module>
-    <module>migration</module>
     <module>backup</module>
+    <module>migration</module>
     <module>api</module>
     <module>server</module>
     <module>timetable</module>

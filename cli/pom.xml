@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.cinnabar</groupId>
+      <artifactId>cinnabar-migration</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cinnabar</groupId>
       <artifactId>cinnabar-timetable</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -6,7 +6,10 @@ FROM eclipse-temurin:25-jdk
 COPY bin /opt/cinnabar/bin
 COPY lib /opt/cinnabar/lib
 RUN useradd --system --uid 7100 --create-home cinnabar
-USER cinnabar
+# Kubernetes can verify runAsNonRoot only for a numeric user.
+USER 7100
+# The AOT cache outlasts the container, and needs no writable root.
+ENV XDG_CACHE_HOME=/var/lib/cinnabar/cache
 VOLUME /var/lib/cinnabar
 ENTRYPOINT ["/opt/cinnabar/bin/cinnabar"]
 CMD ["start", "/var/lib/cinnabar"]

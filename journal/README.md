@@ -12,10 +12,12 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [What the design takes from prior work](research.md)
 - [Decisions that shape every module](architecture.md)
 - [Design reviews](design-review.md)
+- [Splitting `server`](module-split.md)
 
 ## Consensus and storage
 
 - [Restart rules](restart-rules.md)
+- [Restored and re-owned disks](restored-disks.md)
 - [The skip point](skip-point.md)
 - [Failover and log time](failover-and-log-time.md)
 - [Log format and write path](log-format.md)
@@ -43,6 +45,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Remembering bookings that ended or moved](ended-bookings.md)
 - [Trains that have left](departed-trains.md)
 - [The list of departures](departure-list.md)
+- [Scans of a snapshot](snapshot-scans.md)
 - [The cost of a command](execution-cost.md)
 - [The cost of a command in an image](execution-in-images.md)
 
@@ -63,6 +66,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [When a rejoin skips](rejoin-skip.md)
 - [A source's own sales come first](rejoin-survivors.md)
 - [The first rejoins with images](rejoin-images.md)
+- [Fetching details by id](details-by-id.md)
 - [The measurements of release 0.1.2](release-0.1.2-figures.md)
 - [Measurements that later ones replaced](figures-before-0.2.0.md)
 
@@ -76,6 +80,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Uneven links](uneven-links.md)
 - [Names and the command line](names-and-command-line.md)
 - [Retries of requests by names](keyed-requests.md)
+- [One record for retries](retry-records.md)
 - [Timetable import](timetable-import.md)
 - [The HTTP API and monitoring](http-api.md)
 - [One health verdict](health-verdict.md)

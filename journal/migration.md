@@ -68,3 +68,20 @@ third of the samples find other shares and a fifth copy details.
   takes a checkpoint during a compaction, with long-lived results on both sides.
 - The first histories used a service date before their log time. 0.1 sold such trains and 0.2 does not, so reads differed although
   the states were equal.
+
+## Moving the conversion offline
+
+The online conversion put a flag about release 0.1 into the probe and into the rule for skips, and a second state into `StateApplier`. It caused two
+deadlocks, and the simulator could not cover it. `cinnabar migrate` now merges a majority's logs with the reader of [salvage](salvage.md), and converts once.
+
+| Option | Outcome |
+|---|---|
+| Write a backup, and restore it | Rejected as the only way: every application would need a new token. `salvage` does that too. |
+| Convert each directory on its own machine | Rejected: the logs end at different indexes, and the bytes depend on the index. |
+| Store the checkpoint at an invented entry of a new term | Rejected: a directory that 0.2.0 has converted can start, and elect another leader in that term. |
+| Convert before the first entry of a later version, as 0.2.0 did, or else at the end of the most recent log | Chosen. A half-converted cluster gets the bytes of its converted peers, and keeps its later entries. No metadata is written, so a copy or a stale disk stays one. |
+
+Declaring an uncommitted tail committed is safe because a majority can no longer run the old release, and the rest cannot run the new one. If any
+given directory is already converted, its checkpoint is copied instead.
+
+A peer that 0.2.0 converted may still have old entries in its log, and an empty replica can pull them. It then asks for a transfer, as after damage.

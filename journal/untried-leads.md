@@ -85,8 +85,6 @@ The journal shows no run of these.
 ## Seen by later checks, and not pursued
 
 - Two random sequences of editions with manual stops stayed refused after their printed rows.
-- A `PUT` of a list's first departure under that list's key gets that item's result instead of 422.
-- Another request that reuses the key of an exchange of 0.1 through another reference can execute, after which the first one's retry gets 422.
 - With 400 different damaged records on each of two sources, a rejoin of 7 MB took 78 s. `FetchScheduler` does not remember which source refused a fetch.
 - `transfer-leader` timed out in two of eight attempts beside stalled syncs.
 - After a failed transfer, the log can say `rejoined: route=transfer` while the replica is still behind.

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.cinnabar</groupId>
-      <artifactId>cinnabar-replica</artifactId>
+      <artifactId>cinnabar-backup</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -57,6 +57,9 @@
 #ifndef PARTIAL
 #define PARTIAL 0 /* 1: a leader may send the entries of earlier terms without its own */
 #endif
+#ifndef STRICT
+#define STRICT 0 /* 1: every start is a copy, as with the setting assume-rollback */
+#endif
 
 #define QUORUM (N / 2 + 1)
 #define MINORITY (N / 2)
@@ -204,8 +207,13 @@ inline campaign(c) {
     addVote(c, c)
 }
 
-#define MAY_REQUEST_VOTE(c, p) \
-    (role[c] == CANDIDATE && !HAS(answered[c], p) && term[p] <= term[c] && state[p] != PROBING)
+/* A copy may have lost nothing, so it does not answer before it can refuse. */
+#ifdef PROBING_COPY_ANSWERS
+#define IS_PROBING(p) (state[p] == PROBING)
+#else
+#define IS_PROBING(p) (state[p] == PROBING || state[p] == COPY)
+#endif
+#define MAY_REQUEST_VOTE(c, p) (role[c] == CANDIDATE && !HAS(answered[c], p) && term[p] <= term[c] && !IS_PROBING(p))
 inline requestVote(c, p) {
     printf("%d requests the vote of %d\n", c, p);
     observeTerm(p, term[c]);
@@ -422,7 +430,7 @@ inline restart(p, newState) {
 }
 
 #define STATE_AFTER_CRASH(p) \
-    (state[p] == STALE -> STALE : (state[p] == COPY || state[p] == UNCONFIRMED_COPY -> COPY : PROBING))
+    (state[p] == STALE -> STALE : (STRICT || state[p] == COPY || state[p] == UNCONFIRMED_COPY -> COPY : PROBING))
 
 /* The disk returns to any term, without its vote, and to any prefix of its log, with or without a gap. */
 #define MAY_LOSE_DATA(p) (diskFaultCount < DISK_FAULTS && COUNT(lostData | BIT(p)) <= MINORITY)
@@ -431,7 +439,7 @@ inline loseData(p) {
     if
     :: FAULT_KINDS & 1 -> state[p] = STALE; rolledBack = rolledBack & ~BIT(p)
     :: FAULT_KINDS & 2 -> state[p] = COPY; rolledBack = rolledBack & ~BIT(p)
-    :: FAULT_KINDS & 4 -> state[p] = PROBING; rolledBack = rolledBack | BIT(p)
+    :: FAULT_KINDS & 4 -> state[p] = (STRICT -> COPY : PROBING); rolledBack = rolledBack | BIT(p)
     fi;
     d_step { restart(p, state[p]) }
     lostData = lostData | BIT(p);

@@ -9,11 +9,9 @@
 **Fix:** `DepartureLister.rereadRows` does so, and the command line calls it. One read covers 64 departures, so the client sends several
 in one frame, which a replica executes at one position. A latency probe never splits that frame, and one skipped read repeats all of it.
 
-**Open:** A list of over 4,096 rows still joins several positions. A frame's results are bounded, so that no reader can exhaust a replica's heap or
-hold up every partition; any limit leaves longer lists, and only a leased snapshot for each reader would remove it. Refusing such a list would break
-`cinnabar departures` on every national timetable. `listAll` does not reread by itself, because imports need the definitions of retired departures, which a reread lacks.
+**Later:** That left lists of over 4,096 rows. [Snapshot scans](../snapshot-scans.md) replaced `rereadRows`.
 
 **Test:** `ConcurrentChangeTests.aLongListOfDeparturesIsReadAtOneLogPosition` and `aListAtTheLimitIsReadAtOneLogPosition`; in `RouterTests`, the three tests
-of indivisible batches. `aListBeyondTheLimitIsReadAtOneLogPosition` is expected to fail.
+of indivisible batches.
 
 **Cost:** One more read; not measured.

@@ -11,4 +11,4 @@ exchange was refused as not applied after an upgrade. That is worse: it hits a c
 returns a true receipt. Falling back to the former fingerprint restores the bug, since it is that of the ascending order. Changing that one too would refuse
 an earlier client's retry of an ordinary exchange.
 
-**Test:** `KeyRetentionTests.anExchangeWithAnotherOrderOfLineNumbersIsAnotherRequest` is expected to fail.
+**Fixed** [later](retry-exchange-line-order.md).

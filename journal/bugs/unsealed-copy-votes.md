@@ -14,5 +14,4 @@ make a replica wait for all of its peers.
 
 **Cost.** A crash in that interval, after a write that took over 5 s, leaves a copy.
 
-**Open.** A restore within 5 s, or without birth times, stays undetected: `unsealedFileIsACopyIfItIsRestoredAtOnce` is expected to fail. The integration test restores after
-0.35 s and is unchanged, so it can still fail when its pause hits that interval.
+A restore within 5 s stayed undetected until [a later fix](restore-unsealed-copy-votes.md) replaced this rule.

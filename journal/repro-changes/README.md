@@ -25,3 +25,13 @@ Each changed script exits with 1 on 8a3e90a, with 0 on 18c5dd31, and with 0 on b
   that but exits with 0, because its feed [equals that of two coupled trains](../bugs/import-known-k1-k3.md#what-remains).
 - `retry-known-k8-short-retention` fails on 18c5dd31 with 24,000 fillers instead of 14,400: the rejected sale is sold after 11 minutes. That is
   [the open part](../bugs/retry-known-k8-short-retention.md) of its bug.
+
+## Since `metadata` became `metadata-N`
+
+The author of that change also wrote these.
+
+| Diff | Why the copy is as strict |
+|---|---|
+| [restore-rollback](restore-rollback.diff) | The two `restore-*` scripts copy while the last generation has or lacks its seal, and still require a sale before the next generation. |
+| [operator-repair-rolls-back-log](operator-repair-rolls-back-log.diff), [durability-startup-damage-not-counted](durability-startup-damage-not-counted.diff) | They damage the same bytes, in every generation. |
+| [durability-retirement-restarts-transfer](durability-retirement-restarts-transfer.diff) | A transfer now omits retired details and ends early. The copy requires it to be running at the retirement, and still allows no failure. |

@@ -8,7 +8,6 @@ import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.snapshot.Digests;
 import io.cinnabar.inventory.InventoryStateMachine;
-import io.cinnabar.migration.OldBackup;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -23,7 +22,6 @@ import io.cinnabar.storage.file.FileSystem;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -61,6 +59,16 @@ public final class BackupReader {
         }
     }
 
+    /** Returns the header of a backup of release 0.1, whose body only the migration reads, and null for any other file. */
+    public static @Nullable BackupHeader findUnconvertedHeader(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            byte[] headerBytes = new BackupReader(input, Files.size(file), (_, _) -> {}).readHeader();
+            return BackupHeader.hasOldVersion(headerBytes) ? BackupHeader.decode(headerBytes) : null;
+        } catch (MalformedMessageException _) {
+            return null; // The other methods report the damage.
+        }
+    }
+
     private static BackupHeader read(Path file, @Nullable CheckpointStore target, BackupProgress progress)
             throws IOException {
         try (InputStream input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
@@ -69,7 +77,7 @@ public final class BackupReader {
                 byte[] headerBytes = reader.readHeader();
                 BackupHeader header = BackupHeader.decode(headerBytes);
                 if (BackupHeader.hasOldVersion(headerBytes)) {
-                    readOldBackup(file, header, target, progress);
+                    throw new IOException("file=%s is from release 0.1, and needs a conversion".formatted(file));
                 } else if (target == null) {
                     reader.readState(header, null, null);
                 } else {
@@ -79,19 +87,6 @@ public final class BackupReader {
             } catch (MalformedMessageException | DamagedStateException e) {
                 throw new DamagedFileException(file.toString(), reader.offset, String.valueOf(e.getMessage()));
             }
-        }
-    }
-
-    private static void readOldBackup(
-            Path file, BackupHeader header, @Nullable CheckpointStore target, BackupProgress progress)
-            throws IOException {
-        try (OldBackup backup = new OldBackup(file, header.point(), header.digest(), header.segmentCount())) {
-            backup.verify(doneBytes -> progress.onProgress(doneBytes, header.stateBytes()));
-            if (target != null) {
-                backup.restore(target);
-            }
-        } catch (UncheckedIOException e) {
-            throw e.getCause();
         }
     }
 

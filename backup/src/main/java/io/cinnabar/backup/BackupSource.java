@@ -4,13 +4,12 @@ import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.SynchronousEngine;
-import io.cinnabar.engine.checkpoint.CheckpointLoader;
-import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.MemoryDetailsStore;
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -31,7 +30,7 @@ final class BackupSource implements AutoCloseable {
     private static final int READ_BYTES = 4 << 20;
 
     private final Checkpoint checkpoint;
-    private final FileDetailsStore storedDetails;
+    private final StoredState stored;
     private final MemoryDetailsStore replayedDetails = new MemoryDetailsStore();
     private final ByteWriter buffer = new ByteWriter();
     private @Nullable SynchronousEngine engine;
@@ -39,10 +38,15 @@ final class BackupSource implements AutoCloseable {
     private long completeLogTime;
 
     BackupSource(CheckpointStore store, Checkpoint checkpoint) {
-        this.checkpoint = checkpoint;
-        storedDetails = new FileDetailsStore(store, checkpoint, Runnable::run, _ -> {});
+        this(new SingleCheckpoint(store, checkpoint), Long.MAX_VALUE);
+    }
+
+    /** @param committedLogTime the entries of {@code stored} after this time are not known to be committed */
+    BackupSource(StoredState stored, long committedLogTime) {
+        this.stored = stored;
+        checkpoint = stored.getCheckpoint();
         point = checkpoint.getPoint();
-        completeLogTime = point.logTime();
+        completeLogTime = Math.min(point.logTime(), committedLogTime);
     }
 
     LogPoint getPoint() {
@@ -66,12 +70,10 @@ final class BackupSource implements AutoCloseable {
      * Replays the entries after the checkpoint, up to a gap or damage. That includes those above the recorded commit
      * index, because a command is acknowledged before the log records that it is committed.
      *
-     * @param committedLogTime the time of the last committed entry that the checkpoint covers
      * @throws DamagedFileException if an image of the checkpoint is damaged or unreadable
      */
-    void replayLog(OpenedLog opened, long committedLogTime) {
+    void replayLog(OpenedLog opened) {
         String damage = opened.damage();
-        completeLogTime = committedLogTime;
         List<LogEntry> entries;
         do {
             try {
@@ -81,8 +83,7 @@ final class BackupSource implements AutoCloseable {
                 break;
             }
             for (LogEntry entry : entries) {
-                replayEntry(entry);
-                completeLogTime = entry.index() <= opened.committedIndex() ? entry.logTime() : completeLogTime;
+                replayEntry(entry, entry.index() <= opened.committedIndex());
             }
         } while (!entries.isEmpty());
         if (damage != null || point.index() < opened.getLastIndex()) {
@@ -105,7 +106,7 @@ final class BackupSource implements AutoCloseable {
     /** Replaces the content of {@code target}. */
     void loadPartition(int partitionNumber, Partition target) {
         if (engine == null) {
-            CheckpointLoader.loadPartition(checkpoint.getImage(partitionNumber), target, buffer);
+            stored.loadPartition(partitionNumber, target);
             return;
         }
         try (ImageVersion version =
@@ -114,10 +115,10 @@ final class BackupSource implements AutoCloseable {
         }
     }
 
-    /** As {@link FileDetailsStore#readRecords}, up to the end of {@code ids}. */
+    /** As {@link StoredState#readRecords}. */
     int readRecords(long[] ids, int fromIndex, int maxBytes, ByteWriter target) {
         if (ids[fromIndex] <= checkpoint.getPoint().position()) {
-            return storedDetails.readRecords(ids, fromIndex, ids.length, maxBytes, target);
+            return stored.readRecords(ids, fromIndex, maxBytes, target);
         }
         int index = fromIndex;
         while (index < ids.length && target.getLength() < maxBytes && replayedDetails.readRecord(ids[index], target)) {
@@ -128,13 +129,24 @@ final class BackupSource implements AutoCloseable {
 
     @Override
     public void close() {
-        storedDetails.close();
+        stored.close();
         if (engine != null) {
             engine.close();
         }
     }
 
-    private void replayEntry(LogEntry entry) {
+    /** Executes a command that is in no log, after the last entry. */
+    void executeCommand(Command<?> command) {
+        SynchronousEngine target = prepareEngine(FormatVersion.CURRENT);
+        ByteWriter request = new ByteWriter();
+        command.encode(request, point.logTime(), point.position(), point.logTime());
+        buffer.truncate(0);
+        target.executeCommand(request.getArray(), 0, point.logTime(), buffer);
+        point = new LogPoint(point.index(), point.term(), point.logTime(), target.getPosition());
+    }
+
+    void replayEntry(LogEntry entry, boolean isCommitted) {
+        completeLogTime = isCommitted ? entry.logTime() : completeLogTime;
         byte[] payload = entry.payload();
         long position = point.position();
         if (entry.type() == EntryType.COMMANDS) {
@@ -155,7 +167,7 @@ final class BackupSource implements AutoCloseable {
     private SynchronousEngine prepareEngine(int formatVersion) {
         if (FormatVersion.needsConversion(formatVersion)) {
             throw new StorageException(
-                    "the log has formatVersion=%d of release 0.1: back it up with that release, or start the cluster first"
+                    "the log has formatVersion=%d of release 0.1: back it up with `cinnabar salvage`, without any converted directory"
                             .formatted(formatVersion));
         }
         SynchronousEngine loaded = loadEngine();
@@ -168,8 +180,7 @@ final class BackupSource implements AutoCloseable {
             engine = new SynchronousEngine(InventoryStateMachine.create(), replayedDetails);
             engine.setPosition(point.position());
             for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
-                CheckpointLoader.loadPartition(
-                        checkpoint.getImage(partitionNumber), engine.getState().getPartition(partitionNumber), buffer);
+                stored.loadPartition(partitionNumber, engine.getState().getPartition(partitionNumber));
             }
         }
         return engine;

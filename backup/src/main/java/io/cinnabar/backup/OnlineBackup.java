@@ -6,20 +6,43 @@ import io.cinnabar.client.admin.MemberStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.log.OpenedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 
 /** Takes a backup from the data directory of a replica, which may be running. */
 public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replicaId, Path dataDirectory) {
-    /** Backs up every command that was acknowledged before this call, in a state that a majority agrees on. */
+    /**
+     * Backs up every command that was acknowledged before this call, in a state that a majority agrees on. If it finds a
+     * damaged file of details, it has the replica repair that, and begins again.
+     */
     public BackupHeader copyNewCheckpoint(ClusterAdministrator administrator, Path file, BackupProgress progress)
+            throws IOException, InterruptedException {
+        Set<Long> reportedFileIds = new HashSet<>();
+        while (true) {
+            try {
+                return copyAgreedCheckpoint(administrator, file, progress);
+            } catch (DamagedFileException e) {
+                long fileId = CheckpointStore.parseDetailsFileId(e.getPath());
+                if (fileId < 0
+                        || !reportedFileIds.add(fileId)
+                        || !administrator.repairDetails(replicaId, Math.toIntExact(fileId))) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private BackupHeader copyAgreedCheckpoint(ClusterAdministrator administrator, Path file, BackupProgress progress)
             throws IOException, InterruptedException {
         try (CheckpointCandidates<PinnedCheckpoint> candidates = new CheckpointCandidates<>()) {
             PinnedCheckpoint agreed =
@@ -35,17 +58,11 @@ public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replic
 
     /** Backs up what this replica has stored, without a cluster: its last checkpoint and the log after it. */
     public BackupHeader copyStoredCheckpoint(Path file, BackupProgress progress) throws IOException {
-        if (OldDirectoryConverter.isNeeded(dataDirectory)) {
-            try (OldDirectoryConverter converter = new OldDirectoryConverter(
-                    dataDirectory, Objects.requireNonNull(file.toAbsolutePath().getParent()))) {
-                return converter.copyState(this, file, progress);
-            }
-        }
         try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
                 BackupSource source = pinned.createSource()) {
             OpenedLog opened = pinned.openLog(dataDirectory);
             try (Log _ = opened.log()) {
-                source.replayLog(opened, source.getPoint().logTime());
+                source.replayLog(opened);
             }
             if (source.getPoint().index() == 0) {
                 throw new IOException(

@@ -1,7 +1,7 @@
 package io.cinnabar.backup;
 
-import io.cinnabar.migration.InventoryMigration;
 import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.replica.storage.UnconvertedData;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
@@ -73,11 +73,11 @@ final class PinnedCheckpoint implements CheckpointCandidates.Candidate {
     private CheckpointStore openStore(Path dataDirectory) throws IOException {
         for (int attempt = 1; ; attempt++) {
             if (!files.tryPinFile(CheckpointStore.MANIFEST_NAME)) {
-                if (InventoryMigration.hasOldCheckpoint(new DiskFileSystem(dataDirectory))) {
+                if (UnconvertedData.hasOldCheckpoint(new DiskFileSystem(dataDirectory))) {
                     throw new NoSuchFileException(
                             dataDirectory.toString(),
                             null,
-                            "the checkpoint is from release 0.1: use --stored, or start the cluster first");
+                            "the checkpoint is from release 0.1: use --stored, or run `cinnabar migrate` first");
                 }
                 return CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
             }

@@ -38,7 +38,7 @@ class BackupSourceTests {
 
             try (Checkpoint checkpoint = store.acquire();
                     BackupSource source = new BackupSource(store, checkpoint)) {
-                assertThatThrownBy(() -> source.replayLog(opened, 0))
+                assertThatThrownBy(() -> source.replayLog(opened))
                         .isInstanceOf(DamagedFileException.class)
                         .hasMessageContaining(".lines");
             }

@@ -19,6 +19,7 @@ class ArchitectureTests {
 
     private static final List<String> MODULES_FROM_TOP = List.of(
             "cli",
+            "migration",
             "benchmark",
             "verification",
             "localcluster",
@@ -26,7 +27,6 @@ class ArchitectureTests {
             "server",
             "api",
             "backup",
-            "migration",
             "replica",
             "transport",
             "client",

@@ -21,9 +21,11 @@ import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -191,6 +193,36 @@ class BackupDetailsTests {
         backup.copyStoredCheckpoint(backups.resolve("tuesday"), NO_PROGRESS);
 
         assertThat(backups.toFile().list()).containsExactlyInAnyOrder("concurrent", "download.1.partial", "tuesday");
+    }
+
+    @Test
+    void backupThatFindsDamagedDetailsHasThemRepaired(@TempDir Path root) throws IOException, InterruptedException {
+        Path directory = root.resolve("source");
+        Path file = root.resolve("online.backup");
+        UUID clusterId = ClusterFormatter.format(directory, EmbeddedCluster.findFreeAddresses(3), false)
+                .clusterId();
+        OnlineBackup backup = new OnlineBackup(clusterId, true, 1, directory.resolve("replica-1/data"));
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
+                CinnabarClient client = cluster.connect()) {
+            ClusterAdministrator administrator = new ClusterAdministrator(client, Duration.ofMinutes(1));
+            SoldSeats.sell(client, 0, 1);
+            execute(client, createBuy(1, "damaged name"));
+            administrator.waitUntilHealthy();
+            administrator.storeCheckpoint();
+            for (File details : backup.dataDirectory().toFile().listFiles((_, name) -> name.endsWith(".details"))) {
+                Files.writeString(
+                        details.toPath(),
+                        Files.readString(details.toPath(), ISO_8859_1).replace("damaged", "DAMAGED"),
+                        ISO_8859_1,
+                        StandardOpenOption.WRITE);
+            }
+
+            backup.copyNewCheckpoint(administrator, file, NO_PROGRESS);
+
+            assertThat(administrator.getStatuses().getFirst().status().repairCount())
+                    .isEqualTo(1);
+        }
+        assertThat(Files.readString(file, ISO_8859_1)).contains("damaged name");
     }
 
     private static Command.Buy createBuy(int id, String details) {

@@ -16,14 +16,7 @@ import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaReplacer;
-import io.cinnabar.storage.LogPoint;
-import io.cinnabar.storage.SkipPoint;
-import io.cinnabar.storage.checkpoint.CheckpointStore;
-import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DamagedFileException;
-import io.cinnabar.storage.file.DiskFileSystem;
-import io.cinnabar.storage.log.Log;
-import io.cinnabar.storage.log.LogSettings;
 import io.cinnabar.transport.security.FormerTokensMarker;
 import io.cinnabar.verification.faults.workload.Polling;
 import java.io.IOException;
@@ -257,51 +250,6 @@ class DisasterRecoveryTests {
 
         SoldSeats.assertSoldExactly(client, 20);
         SoldSeats.sell(client, 20, 22);
-    }
-
-    @Test
-    void discardedGapResumesSalesFromTheCheckpointOfTheOnlyRemainingDisk() throws IOException {
-        assertThat(execute("checkpoint", "--client", cluster.getClientPropertiesFile()))
-                .isZero();
-        cluster.close();
-        DiskFileSystem remainingDisk = new DiskFileSystem(directory.resolve("replica-1/data"));
-        try (Log log =
-                Log.open(remainingDisk, LogSettings.DEFAULT, LogPoint.ORIGIN).log()) {
-            log.skip(1, new SkipPoint(1_000_000, 100, System.currentTimeMillis()));
-            log.start(Runnable::run, Runnable::run, _ -> {});
-        }
-        Directories.delete(directory.resolve("replica-2/data"));
-        Directories.delete(directory.resolve("replica-3/data"));
-
-        assertThat(execute("force-vote", directory.resolve("replica-2"), "--accept-data-loss"))
-                .isZero();
-        long checkpointIndex;
-        try (CheckpointStore checkpoints = CheckpointStore.open(remainingDisk, StoreSettings.DEFAULT, _ -> {})) {
-            checkpointIndex = checkpoints.getPoint().index();
-        }
-        // The second report shows that the first has discarded nothing.
-        for (int reportCount = 0; reportCount < 2; reportCount++) {
-            assertThat(reportDiscard("replica-1"))
-                    .contains(
-                            "would return to index=" + checkpointIndex + ";",
-                            "minStateIndex=1000000 ",
-                            "lastIndex=1000000.");
-        }
-        assertThat(reportDiscard("replica-2")).contains("has no gap");
-        for (String name : List.of("replica-1", "replica-2", "replica-3")) {
-            assertThat(execute("force-vote", directory.resolve(name), "--accept-data-loss", "--discard-gap"))
-                    .isZero();
-        }
-        cluster.startAll();
-
-        SoldSeats.assertSoldExactly(client, 20);
-        SoldSeats.sell(client, 20, 22);
-    }
-
-    private String reportDiscard(String replicaName) {
-        return Invocation.run("force-vote", directory.resolve(replicaName).toString(), "--discard-gap")
-                .assertExitCode(2)
-                .err();
     }
 
     @Test

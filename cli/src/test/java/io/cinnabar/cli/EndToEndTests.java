@@ -153,8 +153,8 @@ class EndToEndTests {
     void aReferenceSurvivesAnExchangeToAnotherTrain() {
         String reference =
                 succeed("buy 10@ --class first --count 4 --details Ada").getText("/reference");
-        String exchange =
-                "exchange %s 20@ --expected-version 1 --request-id %s".formatted(reference, UUID.randomUUID());
+        String exchange = "exchange %s 20@ --from C --to A --expected-version 1 --request-id %s"
+                .formatted(reference, UUID.randomUUID());
         Invocation exchanged = succeed(exchange);
         assertThat(exchanged.getText("/added_lines/0/seats/3/travel_class")).isEqualTo("first");
         assertThat(succeed(exchange).out()).isEqualTo(exchanged.out());

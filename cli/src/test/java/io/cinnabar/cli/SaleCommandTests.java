@@ -55,6 +55,15 @@ class SaleCommandTests {
     }
 
     @Test
+    void aCommandWithAStaleTagIsRejected() {
+        String etag = succeed("departure 30@").getText("/etag");
+        succeed("delay 30@ 5 --if-match " + etag);
+        run("delay 30@ 7 --if-match " + etag).assertExitCode(3);
+        run("block 30@ 1/1 --if-match " + etag).assertExitCode(3);
+        run("delay 30@ 7 --if-match 12345").assertExitCode(2);
+    }
+
+    @Test
     void exchangePairsLinesInTheOrderOfTheOption() {
         String reference = succeed("buy 10@ --to B 10@ --from B").getText("/reference");
         Invocation receipt = succeed("exchange %s 10@ --count 1 10@ --count 1 --lines 1,0".formatted(reference));

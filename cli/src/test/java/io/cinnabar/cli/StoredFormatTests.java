@@ -3,7 +3,6 @@ package io.cinnabar.cli;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.backup.BackupProgress;
-import io.cinnabar.backup.BackupReader;
 import io.cinnabar.backup.OnlineBackup;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.admin.ClusterAdministrator;
@@ -12,6 +11,7 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.localcluster.Directories;
 import io.cinnabar.localcluster.EmbeddedCluster;
+import io.cinnabar.migration.ConvertingBackupReader;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaReplacer;
@@ -72,7 +72,8 @@ class StoredFormatTests {
         Bytes.putInt(bytes, Long.BYTES, 99);
         Files.write(backup, bytes);
 
-        assertThatThrownBy(() -> BackupReader.verify(backup, NO_PROGRESS)).hasMessageContaining("version=99");
+        assertThatThrownBy(() -> ConvertingBackupReader.verify(backup, NO_PROGRESS))
+                .hasMessageContaining("version=99");
     }
 
     private void assertOpens(Path fixture) throws IOException {
@@ -81,6 +82,10 @@ class StoredFormatTests {
         Path directory = unpack(fixture);
         ReplicaAddress address = EmbeddedCluster.findFreeAddresses(1).getFirst();
         ReplicaReplacer.replace(directory, 1, address, root.resolve("unused"));
+        if (fixture.getFileName().toString().startsWith("0.1.")) {
+            Invocation.run("migrate", directory.resolve("replica-1").toString(), "--retries-ended")
+                    .assertExitCode(0);
+        }
         assertServes(directory, serviceDate, LOGGED_COUNT);
 
         Path restored = root.resolve("restored");
@@ -89,7 +94,7 @@ class StoredFormatTests {
                 EmbeddedCluster.findFreeAddresses(1),
                 false,
                 (replicaId, dataDirectory) ->
-                        BackupReader.restore(directory.resolve("backup"), dataDirectory, NO_PROGRESS));
+                        ConvertingBackupReader.restore(directory.resolve("backup"), dataDirectory, NO_PROGRESS));
         assertServes(restored, serviceDate, CHECKPOINTED_COUNT);
     }
 

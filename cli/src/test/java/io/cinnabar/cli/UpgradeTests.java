@@ -27,13 +27,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts five replicas of release 0.1.2 that were killed. Replicas 1 to 3 have a checkpoint of 40 bookings and a log of
+ * Converts and starts five replicas of release 0.1.2 that were killed. Replicas 1 to 3 have a checkpoint of 40 bookings and a log of
  * 50, replica 4 has a checkpoint of 20 and a log of 30, and replica 5 has only a log of 10.
  */
 class UpgradeTests {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final int REPLICA_COUNT = 5;
     private static final int BOOKING_COUNT = 50;
+    private static final String[] ALL_REPLICAS = {"replica-5", "replica-4", "replica-3", "replica-2", "replica-1"};
 
     @TempDir
     Path directory;
@@ -52,14 +53,14 @@ class UpgradeTests {
 
     @Test
     void replicasAtDifferentCheckpointsEndWithOneDigest() throws IOException, InterruptedException {
-        assertUpgrades();
+        assertUpgrades(ALL_REPLICAS);
     }
 
     @Test
     void anEmptyReplicaCatchesUp() throws IOException, InterruptedException {
         Directories.clear(directory.resolve("replica-5/data"));
 
-        assertUpgrades();
+        assertUpgrades("replica-1", "replica-2", "replica-3", "replica-4");
     }
 
     /** The two data files have the heads and the details. */
@@ -71,7 +72,7 @@ class UpgradeTests {
         bytes[25] ^= 1;
         Files.write(file, bytes);
 
-        assertUpgrades();
+        assertUpgrades(ALL_REPLICAS);
     }
 
     @Test
@@ -102,84 +103,33 @@ class UpgradeTests {
 
     @Test
     void aMajorityServesAlthoughOneOfItNeedsATransfer() throws IOException, InterruptedException {
-        for (int replicaId = 3; replicaId <= REPLICA_COUNT; replicaId++) {
-            Directories.clear(directory.resolve("replica-%d/data".formatted(replicaId)));
-        }
-        // With the log from its first entry, replica 3 would replay instead.
         for (Path file : findFiles("log-000000000[12]")) {
             Files.delete(file);
         }
-        Invocation.run("force-vote", directory.resolve("replica-3").toString(), "--accept-data-loss")
-                .assertExitCode(0);
+        eraseAndForceFirst(3, 4, 5);
 
-        assertUpgrades();
+        assertUpgrades("--accept-data-loss", "replica-1", "replica-2");
     }
 
-    @Test
-    void discardGapKeepsAForcedLogThatContinuesAnOldCheckpoint() throws IOException, InterruptedException {
-        forceFirstReplica();
+    /** Only replica 1 has the last 20 bookings, and only replica 4 a state that its log continues. */
+    @ParameterizedTest
+    @ValueSource(strings = {"checkpoint.manifest", "checkpoint-3.data", "checkpoint-4.data"})
+    void logWithoutAStateContinuesTheCheckpointOfAPeer(String lostName) throws IOException, InterruptedException {
+        Files.delete(directory.resolve("replica-1/data").resolve(lostName));
+        Files.delete(directory.resolve("replica-1/data/log-0000000001"));
+        eraseAndForceFirst(2, 3, 5);
 
-        Invocation invocation = Invocation.run(
-                "force-vote", directory.resolve("replica-1").toString(), "--accept-data-loss", "--discard-gap");
-
-        invocation.assertExitCode(0);
-        assertThat(invocation.out()).contains("is unchanged");
-        assertUpgrades();
+        assertUpgrades("--accept-data-loss", "replica-1", "replica-4");
     }
 
-    @Test
-    void forcedLogContinuesTheStateOfAPeerThatIsStillConverting() throws IOException {
-        Files.delete(directory.resolve("replica-1/data/checkpoint.manifest"));
-        forceFirstReplica();
-
-        assertKeepsAllBookings();
-    }
-
-    /** Only replica 4 knows a skip point, so the forced replica must leave the next term to it. */
-    @Test
-    void forcedLogWithoutAStateCommitsAlthoughItsMajorityNeedsASkip() throws IOException {
-        Files.delete(directory.resolve("replica-1/data/checkpoint.manifest"));
-        Files.delete(directory.resolve("replica-4/data/log-0000000001"));
-        Directories.clear(directory.resolve("replica-5/data"));
-        Invocation.run("force-vote", directory.resolve("replica-5").toString(), "--accept-data-loss")
-                .assertExitCode(0);
-        forceFirstReplica();
-
-        assertKeepsAllBookings();
-    }
-
-    @Test
-    void forcedReplicaKeepsItsVoteWithDamagedDataInAnOldCheckpoint() throws IOException {
-        forceFirstReplica();
-        for (Path file : findFiles("checkpoint-[0-9]+\\.data")) {
-            if (file.startsWith(directory.resolve("replica-1"))) {
-                Files.write(file, new byte[(int) Files.size(file)]);
-            }
+    private void eraseAndForceFirst(int... replicaIds) throws IOException {
+        for (int replicaId : replicaIds) {
+            Directories.clear(directory.resolve("replica-%d/data".formatted(replicaId)));
         }
-
-        assertKeepsAllBookings();
-    }
-
-    private void assertKeepsAllBookings() throws IOException {
-        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
-                CinnabarClient client =
-                        CinnabarClient.connect(ClientSettings.load(cluster.getClientPropertiesFile()).toBuilder()
-                                .requestTimeout(Duration.ofSeconds(15))
-                                .build())) {
-            SoldSeats.assertSoldExactly(client, BOOKING_COUNT);
-        }
-    }
-
-    /** Leaves the last 20 bookings only to replica 1, whose log lacks its first entries, and forces it. */
-    private void forceFirstReplica() throws IOException {
-        Path replicaDirectory = directory.resolve("replica-1");
-        Files.delete(replicaDirectory.resolve("data/log-0000000001"));
-        Directories.clear(directory.resolve("replica-2/data"));
-        Directories.clear(directory.resolve("replica-3/data"));
-        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create)) {
-            cluster.start(1, replicaDirectory);
-        }
-        Invocation.run("force-vote", replicaDirectory.toString(), "--accept-data-loss")
+        Invocation.run(
+                        "force-vote",
+                        directory.resolve("replica-" + replicaIds[0]).toString(),
+                        "--accept-data-loss")
                 .assertExitCode(0);
     }
 
@@ -195,7 +145,13 @@ class UpgradeTests {
                 .build());
     }
 
-    private void assertUpgrades() throws IOException, InterruptedException {
+    private void assertUpgrades(String... namesAndFlags) throws IOException, InterruptedException {
+        Stream<String> arguments = Stream.of(namesAndFlags)
+                .map(word ->
+                        word.startsWith("--") ? word : directory.resolve(word).toString());
+        Invocation.run(Stream.concat(Stream.of("migrate", "--retries-ended"), arguments)
+                        .toArray(String[]::new))
+                .assertExitCode(0);
         try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
                 CinnabarClient client = connectClient(cluster)) {
             SoldSeats.assertSoldExactly(client, BOOKING_COUNT);
@@ -208,9 +164,8 @@ class UpgradeTests {
             assertThat(comparison.digests()).hasSize(REPLICA_COUNT);
             assertThat(comparison.hasMismatch()).isFalse();
             assertThat(administrator.storeCheckpoint()).isEmpty();
-            // A mismatch would have been repaired too, so the intact replicas must have needed no repair.
+            // A mismatch would have been repaired too, so the replicas must have needed no repair.
             assertThat(administrator.getStatuses().stream().map(MemberStatus::status))
-                    .filteredOn(status -> status.replicaId() != 4)
                     .allMatch(status -> status.repairCount() == 0);
         }
         assertThat(findFiles("checkpoint(\\.manifest|-[0-9]+\\.data)")).isEmpty();

@@ -116,6 +116,15 @@ public final class CinnabarClient implements AutoCloseable {
         return future;
     }
 
+    /** Executes {@code read} as {@link #submit(Operation)} does, and returns the id of the replica that answered it. */
+    public <R> CompletableFuture<Integer> findAnsweringReplica(Operation<R> read) {
+        FutureCallback<R> callback = new FutureCallback<>();
+        // Added before the submission, so that it runs on the I/O thread, while the result is delivered.
+        CompletableFuture<Integer> replicaId = callback.thenApply(result -> driver.getAnsweringReplicaId());
+        submit(read, callback);
+        return replicaId;
+    }
+
     /** Sends an admin request to one replica, which answers even while it does not serve. */
     public CompletableFuture<ReplicaStatus> administer(int replicaId, AdminRequest request) {
         requireReplicaId(replicaId);

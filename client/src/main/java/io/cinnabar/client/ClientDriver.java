@@ -61,6 +61,11 @@ final class ClientDriver implements Network {
         return queue;
     }
 
+    /** Returns the replica whose results are being delivered. Is called by a result's callback. */
+    int getAnsweringReplicaId() {
+        return router.getAnsweringReplicaId();
+    }
+
     void start() {
         threads.register(this);
         eventLoop.execute(drainTask);
@@ -82,7 +87,7 @@ final class ClientDriver implements Network {
     @Override
     public void connect(Endpoint endpoint, ClientHello hello) {
         Transport.resolve(
-                Addresses.parseAddress(endpoint.address), eventLoop, address -> open(endpoint, address, hello));
+                Addresses.parseAddress(endpoint.address), eventLoop, addresses -> open(endpoint, addresses, hello));
     }
 
     @Override
@@ -101,11 +106,12 @@ final class ClientDriver implements Network {
         }
     }
 
-    private void open(Endpoint endpoint, InetSocketAddress address, ClientHello hello) {
+    private void open(Endpoint endpoint, List<InetSocketAddress> addresses, ClientHello hello) {
         if (isClosed || endpoint.state == Endpoint.State.CLOSING) {
             handleClosed(endpoint, new IOException("the host name lookup timed out"));
             return;
         }
+        InetSocketAddress address = addresses.get(router.assignAddress(endpoint, addresses.size()));
         ChannelFuture connecting = Transport.connect(address, eventLoop, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -126,6 +132,7 @@ final class ClientDriver implements Network {
             connection.writeFrame(FrameType.HELLO, ClientHello.ACCEPTS_LOAD, hello.encode());
             connection.whenClosed(() -> handleClosed(endpoint, connection.getCloseCause()));
         });
+        advance(); // Connects the endpoints of the name's other addresses.
     }
 
     private void handleClosed(Endpoint endpoint, @Nullable Throwable cause) {

@@ -23,6 +23,9 @@ final class Membership {
     /** The number of bits in {@link Batch#attemptMask}. */
     static final int MAX_ENDPOINT_COUNT = Long.SIZE;
 
+    /** The endpoints that further addresses of a name leave for discovered members. */
+    private static final int RESERVED_ENDPOINT_COUNT = 16;
+
     private final ClientSettings settings;
     private final RandomGenerator random;
     private final List<Endpoint> endpoints = new ArrayList<>();
@@ -70,6 +73,20 @@ final class Membership {
         }
     }
 
+    /**
+     * Adds endpoints until the name of {@code endpoint} has one for each of its {@code addressCount} IP addresses, and
+     * returns the index of the address of {@code endpoint}. Trying them in turn would wait for each silent one.
+     */
+    int assignAddress(Endpoint endpoint, int addressCount) {
+        List<Endpoint> sameName = listEndpoints(endpoint.address);
+        for (int count = sameName.size();
+                count < addressCount && endpoints.size() < MAX_ENDPOINT_COUNT - RESERVED_ENDPOINT_COUNT;
+                count++) {
+            addEndpoint(endpoint.address).replicaId = members.indexOf(endpoint.address) + 1;
+        }
+        return sameName.indexOf(endpoint) % addressCount;
+    }
+
     @Nullable
     Endpoint findConnected(int replicaId) {
         for (Endpoint endpoint : endpoints) {
@@ -111,18 +128,18 @@ final class Membership {
     }
 
     private void learnMember(int replicaId, String address) {
-        for (Endpoint endpoint : endpoints) {
-            if (endpoint.address.equals(address)) {
-                // The address of a lost machine may since have been given to another replica.
-                if (!endpoint.isConnected()) {
-                    endpoint.replicaId = replicaId;
-                }
-                return;
-            }
-        }
-        if (settings.discoverMembers() && endpoints.size() < MAX_ENDPOINT_COUNT) {
+        List<Endpoint> known = listEndpoints(address);
+        // The address of a lost machine may since have been given to another replica.
+        known.stream().filter(endpoint -> !endpoint.isConnected()).forEach(endpoint -> endpoint.replicaId = replicaId);
+        if (known.isEmpty() && settings.discoverMembers() && endpoints.size() < MAX_ENDPOINT_COUNT) {
             addEndpoint(address).replicaId = replicaId;
         }
+    }
+
+    private List<Endpoint> listEndpoints(String address) {
+        return endpoints.stream()
+                .filter(endpoint -> endpoint.address.equals(address))
+                .toList();
     }
 
     private Endpoint addEndpoint(String address) {

@@ -54,6 +54,7 @@ final class Router {
     private final TreeSet<Batch> awaitingHandshake = new TreeSet<>();
 
     private long nextSequence;
+    private int answeringReplicaId;
 
     Router(ClientSettings settings, Network network, RequestQueue queue, long affinitySeed, RandomGenerator random) {
         this.settings = settings;
@@ -85,6 +86,10 @@ final class Router {
     /** Returns how long later requests should accumulate. {@code clockNanos} is common to the machine's clients. */
     long getLingerNanos(long clockNanos) {
         return pacer.getDelayNanos(!unfinished.isEmpty(), attemptTimeout.getMeanNanos(), clockNanos);
+    }
+
+    int getAnsweringReplicaId() {
+        return answeringReplicaId;
     }
 
     boolean isPacingShared() {
@@ -120,6 +125,11 @@ final class Router {
         if (endpoint.state == State.PINGED) {
             endpoint.enterState(State.PINGED, Math.max(endpoint.stateEndNanos, nowNanos + PING_TIMEOUT_NANOS));
         }
+    }
+
+    /** See {@link Membership#assignAddress}. */
+    int assignAddress(Endpoint endpoint, int addressCount) {
+        return membership.assignAddress(endpoint, addressCount);
     }
 
     void handleClosed(Endpoint endpoint, Failure failure, long nowNanos) {
@@ -276,6 +286,7 @@ final class Router {
             endpoint.removeAttempt(attempt);
             recordResults(endpoint, attempt, nowNanos);
             finishExcept(batch, resent.isEmpty() ? null : batch.selectResentRequests(resent), nowNanos);
+            answeringReplicaId = endpoint.replicaId;
             batch.completeWithResults(reader, resent);
         } else {
             throw new MalformedMessageException("frame type=%s does not answer type=%s".formatted(type, batch.type));

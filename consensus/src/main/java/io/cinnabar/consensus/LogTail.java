@@ -68,9 +68,6 @@ final class LogTail {
         state.tail().forEach(this::append);
         writtenIndex = lastIndex;
         syncedIndex = lastIndex;
-        if (holdsPoint(state.oldCheckpoint())) {
-            acceptSkipPoint(state.oldCheckpoint());
-        }
     }
 
     long getBaseIndex() {

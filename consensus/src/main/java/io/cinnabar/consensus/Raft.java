@@ -313,11 +313,6 @@ public final class Raft {
         context.setStateMissing(isStateMissing);
     }
 
-    /** Returns whether the disk votes because of {@link RaftMetadata#forceVoting}. */
-    public boolean isForced() {
-        return context.metadata.getDiskState() == RaftMetadata.DiskState.FORCED;
-    }
-
     /**
      * Makes this replica stale because its stored state is damaged. It is not released before the next {@link
      * #installSnapshot}, which discards the whole log and may lower the commit index. The mark survives restarts.

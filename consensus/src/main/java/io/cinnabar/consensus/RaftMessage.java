@@ -108,15 +108,8 @@ public sealed interface RaftMessage {
      * Answers the {@link ProbeRequest} with the same {@code nonce}.
      *
      * @param witnessedMillis the wall time that came with {@code witnessedCounter}
-     * @param hasOldCheckpoint whether the sender started with a {@link RestartState#oldCheckpoint}
      */
-    record ProbeResponse(
-            long term,
-            long nonce,
-            long witnessedCounter,
-            long witnessedMillis,
-            boolean hasOldCheckpoint,
-            ForceRecords forceRecords)
+    record ProbeResponse(long term, long nonce, long witnessedCounter, long witnessedMillis, ForceRecords forceRecords)
             implements RaftMessage {}
 
     /** Announces the sender's durable rollback counter, and the wall time that is stored with it. */

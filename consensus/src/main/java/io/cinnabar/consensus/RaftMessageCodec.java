@@ -129,8 +129,7 @@ public final class RaftMessageCodec {
                         .encode(writeHeader(writer, Type.PROBE_RESPONSE, message)
                                 .writeLong(response.nonce())
                                 .writeLong(response.witnessedCounter())
-                                .writeLong(response.witnessedMillis())
-                                .writeBoolean(response.hasOldCheckpoint()));
+                                .writeLong(response.witnessedMillis()));
             case CounterUpdate update ->
                 update.forceRecords()
                         .encode(writeHeader(writer, Type.COUNTER_UPDATE, message)
@@ -197,12 +196,8 @@ public final class RaftMessageCodec {
             case PROBE_REQUEST -> new ProbeRequest(term, reader.readLong(), ForceRecords.decode(reader));
             case PROBE_RESPONSE ->
                 new ProbeResponse(
-                        term,
-                        reader.readLong(),
-                        reader.readLong(),
-                        reader.readLong(),
-                        reader.readBoolean(),
-                        ForceRecords.decode(reader));
+                        term, reader.readLong(), reader.readLong(), reader.readLong(), ForceRecords.decode(reader));
+
             case COUNTER_UPDATE ->
                 new CounterUpdate(term, reader.readLong(), reader.readLong(), ForceRecords.decode(reader));
         };

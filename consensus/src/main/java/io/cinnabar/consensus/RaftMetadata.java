@@ -86,6 +86,11 @@ public final class RaftMetadata {
         return metadata.length > 0 && decode(metadata, replicaCount).diskState == DiskState.STALE;
     }
 
+    /** Returns whether {@code metadata} is lost, or forbids a vote until the replica has caught up. */
+    public static boolean isStale(byte[] metadata, int replicaCount) {
+        return decode(metadata, replicaCount).diskState.isStale();
+    }
+
     static RaftMetadata decode(byte[] bytes, int replicaCount) {
         RaftMetadata metadata = new RaftMetadata(replicaCount, DiskState.STALE);
         if (bytes.length == 0) {

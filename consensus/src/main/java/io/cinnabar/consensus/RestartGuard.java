@@ -36,9 +36,6 @@ final class RestartGuard {
     /** The latest time that a peer can have from a forced disk when it answers the probe. */
     private final long expectedMillis;
 
-    private final boolean hasOldCheckpoint;
-    private boolean hasPeerWithOldCheckpoint;
-
     private long nonce;
     private long incarnation;
     private long restartEpoch;
@@ -69,7 +66,6 @@ final class RestartGuard {
         hasAnswered = new boolean[context.replicaCount + 1];
         peerNonces = new long[context.replicaCount + 1];
 
-        hasOldCheckpoint = restartState.oldCheckpoint().index() > 0;
         forceId = metadata.getForceId();
         expectedMillis = metadata.getCounterMillis();
 
@@ -108,6 +104,11 @@ final class RestartGuard {
             return VotingState.PROBING;
         }
         return isConfirmed && !context.log.hasGap() ? VotingState.CONFIRMED : VotingState.UNCONFIRMED;
+    }
+
+    /** Such a copy may have lost nothing, so a candidate must not count its answer before it can refuse. */
+    boolean isProbingCopy() {
+        return metadata.getDiskState() == DiskState.COPY && answerCount < context.replicaCount;
     }
 
     /** Returns the id under which this replica acknowledges. It changes whenever earlier acknowledgements are void. */
@@ -174,14 +175,12 @@ final class RestartGuard {
 
     /**
      * A stale replica may skip, since it counts nowhere before its gap has closed. A copy may not: it could vote with its
-     * gap although it has lost a prefix. A repair replaces the log anyway, and a forced disk must not lose more. It
-     * skips only in an upgrade, where no peer can send it a state before a commit that may need it.
+     * gap although it has lost a prefix. A repair replaces the log anyway, and a forced disk must not lose more.
      */
     boolean maySkip() {
         return switch (metadata.getDiskState()) {
             case INTACT, STALE -> true;
-            case FORCED -> hasPeerWithOldCheckpoint;
-            case COPY, DAMAGED -> false;
+            case COPY, FORCED, DAMAGED -> false;
         };
     }
 
@@ -231,7 +230,6 @@ final class RestartGuard {
                         request.nonce(),
                         metadata.getWitnessedCounter(from),
                         metadata.getWitnessedMillis(from),
-                        hasOldCheckpoint,
                         metadata.getForceRecords()));
     }
 
@@ -242,7 +240,6 @@ final class RestartGuard {
         }
         hasAnswered[from] = true;
         answerCount++;
-        hasPeerWithOldCheckpoint |= response.hasOldCheckpoint();
         checkWitnessedMillis(from, response.witnessedMillis());
         long witnessedCounter = response.witnessedCounter();
         highestWitnessedCounter = Math.max(highestWitnessedCounter, witnessedCounter);

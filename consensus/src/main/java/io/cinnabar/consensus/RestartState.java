@@ -13,8 +13,6 @@ import java.util.List;
  * @param baseIndex the last entry known to be committed: the checkpoint's or the one that the log records, if higher
  * @param tail the log's entries above {@code baseIndex}
  * @param gapEnd the last skipped entry if the checkpoint is below it, or {@link SkipPoint#NONE}
- * @param oldCheckpoint the checkpoint of a release without skips that awaits its conversion, or {@link SkipPoint#NONE}.
- *     Only replicas without gaps committed it, so it is a skip point.
  */
 public record RestartState(
         byte[] metadata,
@@ -24,5 +22,8 @@ public record RestartState(
         long baseTerm,
         long baseLogTime,
         List<LogEntry> tail,
-        SkipPoint gapEnd,
-        SkipPoint oldCheckpoint) {}
+        SkipPoint gapEnd) {
+    public RestartState markAsCopy() {
+        return new RestartState(metadata, true, isDamaged, baseIndex, baseTerm, baseLogTime, tail, gapEnd);
+    }
+}

@@ -42,7 +42,7 @@ final class Voter {
                         context.metadata.getTerm(),
                         request.ballotId(),
                         isGranted,
-                        votingState,
+                        context.guard.isProbingCopy() ? VotingState.PROBING : votingState,
                         context.guard.getRestartEpoch(),
                         context.getWallMillis()));
     }

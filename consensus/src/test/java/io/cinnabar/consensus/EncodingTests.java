@@ -29,7 +29,7 @@ class EncodingTests {
                 new RaftMessage.ReadIndexRequest(1, 2, 3),
                 new RaftMessage.ReadIndexResponse(1, 2, 3, 4),
                 new RaftMessage.ProbeRequest(1, 2, ForceRecords.NONE),
-                new RaftMessage.ProbeResponse(1, 2, 3, 4, true, ForceRecords.create(5, new ForceRecords.Start(6, 7))),
+                new RaftMessage.ProbeResponse(1, 2, 3, 4, ForceRecords.create(5, new ForceRecords.Start(6, 7))),
                 new RaftMessage.CounterUpdate(
                         1,
                         2,

@@ -230,4 +230,23 @@ final class ForcedCopyTests {
 
         assertThat(cluster.getLeader()).isNull();
     }
+
+    @Test
+    void forcedReplicaDoesNotSkip() {
+        TestCluster cluster = new TestCluster(3, 1, RaftSettings.DEFAULT.withMemoryScale(400));
+        TestReplica leader = cluster.waitUntilStable();
+        TestReplica forced = cluster.getOthers(List.of(leader)).getFirst();
+        cluster.kill(forced);
+        for (int count = 0; count < 50; count++) {
+            cluster.commit(leader);
+        }
+        cluster.forceVoting(forced, forced.disk);
+        forced.isPullEnabled = false;
+
+        cluster.restart(forced);
+        cluster.run(300);
+
+        assertThat(forced.raft.isBehindLeaderTail()).isTrue();
+        assertThat(forced.raft.canSkip()).isFalse();
+    }
 }

@@ -258,6 +258,29 @@ class RestartTests {
     }
 
     @Test
+    void answerOfACopyThatIsStillProbingDoesNotValidateTheVoteOfAnotherCopy() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica holder = cluster.waitUntilStable();
+        TestReplica outdated = cluster.getOthers(List.of(holder)).getFirst();
+        TestReplica restored = cluster.getOthers(List.of(holder)).getLast();
+        cluster.isolate(List.of(outdated));
+        TestDisk copy = restored.disk.createCopy();
+        long committedIndex = cluster.commit(holder);
+        long committedTerm = holder.raft.getTerm();
+
+        cluster.hold(packet -> packet.to() == holder.id && packet.message() instanceof RaftMessage.ProbeResponse);
+        cluster.restart(holder, holder.disk.createCopy());
+        cluster.heal();
+        cluster.restart(restored, copy);
+        cluster.run(5_000);
+        assertThat(cluster.getLeader()).isNull();
+
+        cluster.hold(_ -> false);
+        assertThat(cluster.waitUntilStable().disk.getEntry(committedIndex).term())
+                .isEqualTo(committedTerm);
+    }
+
+    @Test
     void intactReplicaAcknowledgesAsSoonAsItsPeersAnswer() {
         TestCluster cluster = new TestCluster(5);
         TestReplica follower =

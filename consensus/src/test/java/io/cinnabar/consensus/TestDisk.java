@@ -14,7 +14,6 @@ final class TestDisk {
     boolean isCopy;
     boolean isDamaged;
     LogPoint checkpoint = LogPoint.ORIGIN;
-    SkipPoint oldCheckpoint = SkipPoint.NONE;
 
     private final List<LogEntry> entries = new ArrayList<>();
     private long logBaseIndex;
@@ -29,7 +28,6 @@ final class TestDisk {
         image.isCopy = isCopy;
         image.isDamaged = isDamaged;
         image.checkpoint = checkpoint;
-        image.oldCheckpoint = oldCheckpoint;
         image.entries.addAll(entries);
         image.logBaseIndex = logBaseIndex;
         image.logBaseTerm = logBaseTerm;
@@ -120,8 +118,7 @@ final class TestDisk {
             resetLog(base.index(), base.term()); // As storage does.
         }
         List<LogEntry> tail = List.copyOf(entries.subList((int) (base.index() - logBaseIndex), entries.size()));
-        return new RestartState(
-                metadata, isCopy, isDamaged, base.index(), base.term(), base.logTime(), tail, gapEnd, oldCheckpoint);
+        return new RestartState(metadata, isCopy, isDamaged, base.index(), base.term(), base.logTime(), tail, gapEnd);
     }
 
     static LogPoint toPoint(LogEntry entry) {

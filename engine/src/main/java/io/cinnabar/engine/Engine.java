@@ -121,6 +121,7 @@ public final class Engine implements AutoCloseable {
         } else {
             target.skipEntry(point);
         }
+        target.getScans().expireScans(entry.logTime());
     }
 
     /**
@@ -147,6 +148,13 @@ public final class Engine implements AutoCloseable {
             throw new IllegalStateException("the engine is not started, or closed");
         }
         return dispatcher.openSnapshot(formatVersion);
+    }
+
+    /** Ends the {@link StateMachine#isSnapshotScan snapshot scans} that retain overwritten lines. */
+    public void closeScanSnapshots() {
+        if (dispatcher != null) {
+            dispatcher.getScans().closeSnapshots();
+        }
     }
 
     /** Returns the installer of a started engine, which also tells which partitions are pending. */
@@ -201,6 +209,7 @@ public final class Engine implements AutoCloseable {
     @Override
     public void close() {
         state.close();
+        closeScanSnapshots();
     }
 
     private void start(Dispatcher.Origin origin, int stateFormatVersion) {

@@ -10,13 +10,15 @@ import java.util.stream.IntStream;
  * @param hasImageReserve a full image keeps a reserve, and counts only the free blocks that fit an allocation
  * @param restoresImageReserve an exhausted image merges and reuses its free blocks, and admits retirements
  * @param convertsResults long-lived results of earlier versions get the retention that the result policy states
+ * @param storesFingerprintExtensions a result is stored with all 64 bits of a fingerprint that has them
  */
 public record EngineRules(
         boolean hasPackedDeadlines,
         boolean checksStoredResults,
         boolean hasImageReserve,
         boolean restoresImageReserve,
-        boolean convertsResults) {
+        boolean convertsResults,
+        boolean storesFingerprintExtensions) {
     private static final EngineRules[] BY_VERSION = IntStream.rangeClosed(FormatVersion.V1, FormatVersion.CURRENT)
             .mapToObj(EngineRules::resolveRules)
             .toArray(EngineRules[]::new);
@@ -35,6 +37,7 @@ public record EngineRules(
                 /* checksStoredResults= */ version >= FormatVersion.V4,
                 /* hasImageReserve= */ version >= FormatVersion.V4,
                 /* restoresImageReserve= */ version >= FormatVersion.V5,
-                /* convertsResults= */ version >= FormatVersion.V5);
+                /* convertsResults= */ version >= FormatVersion.V5,
+                /* storesFingerprintExtensions= */ version >= FormatVersion.V7);
     }
 }

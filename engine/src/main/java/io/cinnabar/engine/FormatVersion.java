@@ -4,7 +4,7 @@ import io.cinnabar.protocol.MalformedMessageException;
 
 /**
  * The version of the state's format and rules. Each COMMANDS and SWEEP entry names the one that it follows, so an old log
- * replays with the same replies. It never decreases along a log. Every replica converts an older state just before the
+ * replays with the same replies. It never decreases along a log. The migration converts an older state just before the
  * first entry of {@link #V3} or later. Later versions need no conversion.
  */
 public final class FormatVersion {

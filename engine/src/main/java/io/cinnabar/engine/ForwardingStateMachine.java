@@ -39,6 +39,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean isSnapshotScan(byte[] array, int offset) {
+        return delegate.isSnapshotScan(array, offset);
+    }
+
+    @Override
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         delegate.executeCommand(array, offset, context, result);
     }

@@ -3,7 +3,6 @@ package io.cinnabar.engine;
 import io.cinnabar.engine.details.DetailsConsumer;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
-import io.cinnabar.engine.partition.SegmentScan;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -39,9 +38,17 @@ public interface StateMachine {
 
     /**
      * Returns whether a valid read is a scan: it has one key, and is executed once for each segment of a page that
-     * starts at that key, all at one log position. {@link SegmentScan} defines the order and the combined result.
+     * starts at that key, all at one log position. {@code SegmentScan} defines the order and the combined result.
      */
     default boolean isScan(byte[] array, int offset) {
+        return false;
+    }
+
+    /**
+     * Returns whether a valid read asks for a {@link io.cinnabar.protocol.ScanPage}. It is executed once for each segment
+     * of a snapshot, in the background, and cannot read details.
+     */
+    default boolean isSnapshotScan(byte[] array, int offset) {
         return false;
     }
 

@@ -8,10 +8,12 @@ import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.RequestExecutor;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.State;
+import io.cinnabar.engine.scan.SnapshotScans;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.storage.LogPoint;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -24,6 +26,9 @@ public final class SynchronousEngine implements AutoCloseable {
     private final State state = new State();
     private final DetailsStore details;
     private final RequestExecutor executor;
+    private final StateMachine stateMachine;
+    private final SnapshotScans scans;
+    private final Queue<Runnable> scanTasks = new ArrayDeque<>();
 
     /** The positions of the open snapshots, ascending. */
     private final Queue<Long> snapshotPositions = new ConcurrentLinkedQueue<>();
@@ -38,6 +43,8 @@ public final class SynchronousEngine implements AutoCloseable {
 
     public SynchronousEngine(StateMachine stateMachine, DetailsStore details) {
         this.details = details;
+        this.stateMachine = stateMachine;
+        this.scans = new SnapshotScans(() -> stateMachine, this::openSnapshot, scanTasks::add, scanTasks::add);
         this.executor = new RequestExecutor(state, stateMachine, new DirectDetailsAccess(details));
     }
 
@@ -76,7 +83,14 @@ public final class SynchronousEngine implements AutoCloseable {
     /** Executes a valid read, and appends its result. */
     public void executeRead(byte[] array, int offset, long logTime, ByteWriter result) {
         requireOpen();
-        executor.executeRead(array, offset, logTime, result);
+        if (!stateMachine.isSnapshotScan(array, offset)) {
+            executor.executeRead(array, offset, logTime, result);
+            return;
+        }
+        scans.writePage(array, offset, logTime, result);
+        while (!scanTasks.isEmpty()) {
+            scanTasks.remove().run();
+        }
     }
 
     /**
@@ -138,6 +152,7 @@ public final class SynchronousEngine implements AutoCloseable {
 
     @Override
     public void close() {
+        scans.closeSnapshots();
         state.close();
     }
 

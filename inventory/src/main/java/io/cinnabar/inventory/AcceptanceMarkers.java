@@ -12,8 +12,8 @@ import io.cinnabar.protocol.inventory.Opcode;
 
 /**
  * Shows that release 0.1 accepted a request, whichever definitions it mixed into the high half of its request id. A marker
- * is an empty stored result under the low half alone, or under the whole id of a request that it refused. It exists from format
- * version 6.
+ * is an empty stored result under the low half alone, or under the whole id of a request that it refused. Only entries of
+ * format version 6 use it.
  */
 public final class AcceptanceMarkers {
     private final ResultStore results = new ResultStore();

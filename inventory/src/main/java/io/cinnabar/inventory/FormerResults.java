@@ -1,11 +1,11 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
-import io.cinnabar.engine.deduplication.ResultPolicy;
 import io.cinnabar.engine.deduplication.ResultStore;
 import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.inventory.state.Rules;
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the result of a request that release 0.1 sent without a {@link KeyedCommand}, and so stored under its first
- * departure. Each method takes the wrapped command and its context.
+ * departure. Only entries up to format version 6 use it. Each method takes the wrapped command and its context.
  */
 final class FormerResults {
     private static final Cause[] CAUSES = Cause.values();
@@ -46,7 +46,7 @@ final class FormerResults {
     static boolean hasEqualFingerprint(byte[] array, int offset, ExecutionContext context, StoredResult stored) {
         int fingerprint = carriesFingerprint(array, offset, context)
                 ? (int) Envelope.getDeadline(array, offset)
-                : ResultPolicy.DEFAULT.getFingerprint(array, offset);
+                : CommandFingerprints.computeFingerprint(array, offset);
         return stored.fingerprint() == fingerprint;
     }
 

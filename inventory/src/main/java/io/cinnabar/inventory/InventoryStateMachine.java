@@ -18,6 +18,7 @@ import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Opcode;
+import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,12 @@ public final class InventoryStateMachine implements StateMachine {
     }
 
     @Override
+    @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
+    public boolean isSnapshotScan(byte[] array, int offset) {
+        return array[Envelope.getReadBodyOffset(array, offset)] == Opcode.SCAN_DEPARTURES.ordinal();
+    }
+
+    @Override
     public void prefetch(RequestGroup group) {
         prefetcher.prefetch(group);
     }
@@ -85,7 +92,7 @@ public final class InventoryStateMachine implements StateMachine {
         workspace.departures.advanceTime();
         ImportFence expectedFence = workspace.request.expectedFence;
         Cause cause = expectedFence == null
-                ? executeOperation(result)
+                ? executeIfPreconditionHolds(result)
                 : executeFenced(expectedFence, context.getSegment(Request.FENCE_KEY_INDEX), result);
         writeRejectionIfAny(cause, result);
     }
@@ -150,6 +157,12 @@ public final class InventoryStateMachine implements StateMachine {
     private static Opcode readCommandOpcode(byte[] array, int offset) {
         int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
         Opcode opcode = Opcode.read(new ByteReader(array, bodyOffset, 1));
+        if (opcode == Opcode.CONDITIONAL) {
+            ByteReader reader =
+                    new ByteReader(array, bodyOffset + 1, offset + Envelope.getLength(array, offset) - bodyOffset - 1);
+            Precondition.read(reader);
+            return Opcode.read(reader);
+        }
         return opcode == Opcode.FENCED_IMPORT
                 ? Opcode.read(new ByteReader(array, bodyOffset + Request.FENCE_PREFIX_BYTES, 1))
                 : opcode;
@@ -168,9 +181,19 @@ public final class InventoryStateMachine implements StateMachine {
         return cause;
     }
 
+    private @Nullable Cause executeIfPreconditionHolds(ByteWriter result) {
+        Precondition precondition = workspace.request.precondition;
+        Cause cause = precondition == null
+                ? null
+                : DepartureTags.evaluatePrecondition(
+                        precondition, workspace.request.opcode, workspace.departures.get(0));
+        return cause == null ? executeOperation(result) : cause;
+    }
+
     private @Nullable Cause executeOperation(ByteWriter result) {
         return switch (workspace.request.opcode) {
-            case FENCED_IMPORT -> throw new IllegalStateException("opcode=FENCED_IMPORT was not unwrapped");
+            case FENCED_IMPORT, CONDITIONAL ->
+                throw new IllegalStateException("opcode=%s was not unwrapped".formatted(workspace.request.opcode));
             case HOLD, BUY -> writeReceiptUnlessRejected(sell.createBooking(), result);
             case PURCHASE -> writeReceiptUnlessRejected(sell.purchaseHold(), result);
             case EXTEND -> writeReceiptUnlessRejected(sell.extendHold(), result);
@@ -191,8 +214,9 @@ public final class InventoryStateMachine implements StateMachine {
             case GET_AVAILABILITY -> queries.readAvailability(result);
             case GET_SEAT_MAP -> queries.readSeatMap(result);
             case GET_MANIFEST -> queries.readManifest(result);
-            case LIST_DEPARTURES -> queries.readSummary(result);
+            case LIST_DEPARTURES, SCAN_DEPARTURES -> queries.readSummary(result);
             case GET_DEPARTURE -> queries.readDeparture(result);
+            case GET_TAGGED_DEPARTURE -> queries.readTaggedDeparture(result);
             case GET_SUMMARIES -> queries.readSummaries(result);
             case GET_IMPORT_FENCE -> queries.readImportFence(result);
         };

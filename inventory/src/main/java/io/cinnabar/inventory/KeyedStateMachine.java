@@ -10,10 +10,12 @@ import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.inventory.state.AppliedRequests;
+import io.cinnabar.inventory.state.KeyUse;
 import io.cinnabar.inventory.state.Rules;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Hashes;
@@ -111,7 +113,10 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (hasCommand(array, offset)) {
             validateCommand(array, offset, contentOffset, end);
         } else {
-            Request.checkRange("marker", getMarker(array, offset), KeyedCommand.MARKER, KeyedCommand.MARKER);
+            byte marker = getMarker(array, offset);
+            if (marker != KeyedCommand.MARKER && marker != KeyedCommand.EXTENDED_MARKER) {
+                throw new MalformedMessageException("marker=%d requires a command".formatted(marker));
+            }
             Request.checkRange("keyCount", Envelope.getKeyCount(array, offset), 1, 1);
             Request.checkRange("rejection length", end - contentOffset, 1, 4 * KeyedCommand.MAX_MESSAGE_LENGTH);
             KeyedCommand.readRejection(new ByteReader(array, contentOffset, end - contentOffset));
@@ -171,6 +176,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (!isKeyed(array, offset)) {
             return delegate.answerWithoutGrowth(array, offset, context, result);
         }
+        isIdReused = false;
         if (!hasCommand(array, offset)) {
             return false;
         }
@@ -178,6 +184,9 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             return answerSharedIdLookup(array, offset, context, result);
         }
         CommandContext commandContext = new CommandContext(context);
+        if (usesKeyRecords(array, offset, context)) {
+            return answerFromKeyRecords(array, offset, commandContext, result);
+        }
         return (Rules.forEntry(context).hasSharedIdLookups()
                         && answerFromFormerResult(array, offset, commandContext, result))
                 || delegate.answerWithoutGrowth(
@@ -193,10 +202,21 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     @Override
-    public int getFingerprint(byte[] array, int offset) {
-        return isKeyed(array, offset)
-                ? Bytes.getInt(array, Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.FINGERPRINT_OFFSET)
-                : ResultPolicy.super.getFingerprint(array, offset);
+    public boolean isLookupRefused(byte[] array, int offset) {
+        return isKeyed(array, offset) && isIdReused;
+    }
+
+    @Override
+    public long getFingerprint(byte[] array, int offset) {
+        if (!isKeyed(array, offset)) {
+            return ResultPolicy.super.getFingerprint(array, offset);
+        }
+        int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
+        return CommandFingerprints.packFingerprint(
+                Bytes.getInt(array, bodyOffset + KeyedCommand.FINGERPRINT_OFFSET),
+                KeyedCommand.hasExtension(array[bodyOffset])
+                        ? Bytes.getInt(array, bodyOffset + KeyedCommand.EXTENSION_OFFSET)
+                        : 0);
     }
 
     @Override
@@ -244,7 +264,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         delegate.validate(array, commandOffset, true);
     }
 
-    /** Finds each record of a request other than its keyed result: a result of release 0.1, a used id, or its booking id. */
+    /** Finds each record of a request other than its keyed result: a used id, its booking id, or a former result. */
     private boolean answerSharedIdLookup(byte[] array, int keyedOffset, ExecutionContext outer, ByteWriter result) {
         ExecutionContext context = new CommandContext(outer);
         int offset = getContentOffset(array, keyedOffset);
@@ -268,14 +288,75 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         Request command = describer.getRequest();
         if (!isSale(command)) {
             // Any other rejection is the same under the caller's own request id, where it is also stored.
-            return new ByteReader(commandResult.getArray(), 1, 1)
-                    .readEnum(CAUSES)
-                    .isResolvedByCaller();
+            return isRejectionResolvedByCaller();
         }
-        return command.idHigh == Envelope.getRequestIdHigh(array, keyedOffset)
-                && command.idLow == Envelope.getRequestIdLow(array, keyedOffset)
-                && !describer.isReceiptOfSale(
-                        results.findResult(outer.getSharedSegment(), array, keyedOffset, outer.getLogTime()), context);
+        if (!isBookingIdOfSale(array, keyedOffset)) {
+            return false;
+        }
+        // The booking id is used. That shows this request, unless other sales account for it on every departure.
+        return !describer.isIdUsedOnlyByOtherSales(
+                results.findResult(outer.getSharedSegment(), array, keyedOffset, outer.getLogTime()),
+                appliedRequests.findOtherSaleMask(
+                        context, command.keyCount, command.idHigh, command.idLow, getFingerprint(array, keyedOffset)),
+                context);
+    }
+
+    /**
+     * Answers a lookup that found no stored result. A rejection would bind no key, so only an applied request gets a final one.
+     */
+    private boolean answerFromKeyRecords(byte[] array, int keyedOffset, ExecutionContext context, ByteWriter result) {
+        int offset = getContentOffset(array, keyedOffset);
+        describer.wrap(array, offset);
+        KeyUse keyUse = findKeyUse(array, keyedOffset, context);
+        isIdReused = isRefusedByKeyUse(keyUse, array, keyedOffset, context);
+        if (isIdReused) {
+            return true;
+        }
+        commandResult.truncate(0);
+        if (!delegate.answerWithoutGrowth(array, offset, context, commandResult)) {
+            return false;
+        }
+        boolean isOutcomeUnknown = keyUse == KeyUse.NONE
+                && !isRejectionResolvedByCaller()
+                && KeyedCommand.hasExtension(getMarker(array, keyedOffset));
+        result.writeString(isOutcomeUnknown ? KeyedCommand.UNSTORED_REJECTION_MESSAGE : "")
+                .writeBytes(commandResult.getArray(), 0, commandResult.getLength());
+        return true;
+    }
+
+    private boolean isRejectionResolvedByCaller() {
+        return new ByteReader(commandResult.getArray(), 1, 1).readEnum(CAUSES).isResolvedByCaller();
+    }
+
+    private static boolean usesKeyRecords(byte[] array, int keyedOffset, ExecutionContext context) {
+        return Rules.forEntry(context).recordsRequestKeys()
+                && getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET);
+    }
+
+    private KeyUse findKeyUse(byte[] array, int keyedOffset, ExecutionContext context) {
+        return appliedRequests.findKeyUse(
+                context,
+                describer.getRequest().keyCount,
+                Envelope.getRequestIdHigh(array, keyedOffset),
+                Envelope.getRequestIdLow(array, keyedOffset),
+                getFingerprint(array, keyedOffset));
+    }
+
+    /** An applied request gets the rejection that its booking id, version or status causes, and is refused without one. */
+    private boolean isRefusedByKeyUse(KeyUse keyUse, byte[] array, int keyedOffset, ExecutionContext context) {
+        if (keyUse != KeyUse.SAME_REQUEST) {
+            return keyUse.isByOtherRequest();
+        }
+        return leavesUsedId(array, keyedOffset, context)
+                || !delegate.answerWithoutGrowth(
+                        array, getContentOffset(array, keyedOffset), context, new ByteWriter());
+    }
+
+    private boolean isBookingIdOfSale(byte[] array, int keyedOffset) {
+        Request command = describer.getRequest();
+        return isSale(command)
+                && command.idHigh == Envelope.getRequestIdHigh(array, keyedOffset)
+                && command.idLow == Envelope.getRequestIdLow(array, keyedOffset);
     }
 
     /** The empty result of a probe asks for the command with its details. */
@@ -298,6 +379,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     private @Nullable StoredResult findFormerResult(byte[] array, int keyedOffset, ExecutionContext context) {
         return getMarker(array, keyedOffset) == KeyedCommand.MARKER
+                        || !Rules.forEntry(context).findsFormerResults()
                 ? null
                 : formerResults.findResult(array, getContentOffset(array, keyedOffset), context);
     }
@@ -326,11 +408,14 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         int offset = getContentOffset(array, keyedOffset);
         StoredResult former = findFormerResult(array, keyedOffset, context);
         isFormerResult = former != null;
-        if (former == null && isRefusedByMarker(array, keyedOffset, context)) {
+        boolean usesKeyRecords = usesKeyRecords(array, keyedOffset, context);
+        if (usesKeyRecords
+                ? isRefusedByKeyUse(findKeyUse(array, keyedOffset, context), array, keyedOffset, context)
+                : (former == null && isRefusedByMarker(array, keyedOffset, context))) {
             isIdReused = true;
             return false;
         }
-        if (marker == KeyedCommand.PROBE_MARKER
+        if (KeyedCommand.isProbeMarker(marker)
                 && (former == null || isProbeWithoutFingerprint(array, keyedOffset, context))) {
             return former == null && delegate.answerWithoutGrowth(array, offset, context, commandResult);
         }
@@ -351,9 +436,19 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         } else {
             delegate.executeCommand(array, offset, context, commandResult);
         }
-        if (leavesUsedId && new ByteReader(commandResult.getArray()).readBoolean()) {
-            Request command = describer.getRequest();
-            appliedRequests.add(
+        boolean isAccepted = new ByteReader(commandResult.getArray()).readBoolean();
+        Request command = describer.getRequest();
+        if (isAccepted && usesKeyRecords) {
+            appliedRequests.addRecords(
+                    context,
+                    command.keyCount,
+                    Envelope.getRequestIdHigh(array, keyedOffset),
+                    Envelope.getRequestIdLow(array, keyedOffset),
+                    getFingerprint(array, keyedOffset),
+                    isBookingIdOfSale(array, keyedOffset));
+        }
+        if (isAccepted && leavesUsedId) {
+            appliedRequests.addUsedId(
                     context,
                     command.keyCount,
                     computeHashHigh(array, keyedOffset),
@@ -370,7 +465,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     private boolean isApplied(byte[] array, int keyedOffset, ExecutionContext context) {
-        return appliedRequests.contains(
+        return appliedRequests.containsUsedId(
                 context,
                 describer.getRequest().keyCount,
                 computeHashHigh(array, keyedOffset),
@@ -378,7 +473,8 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     private long computeHashHigh(byte[] array, int keyedOffset) {
-        return Hashes.hashId(Envelope.getRequestIdHigh(array, keyedOffset), getFingerprint(array, keyedOffset));
+        int checksum = (int) getFingerprint(array, keyedOffset);
+        return Hashes.hashId(Envelope.getRequestIdHigh(array, keyedOffset), checksum);
     }
 
     private void executeWrappedCommand(byte[] array, int keyedOffset, ExecutionContext context, ByteWriter result) {
@@ -422,7 +518,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     static boolean isKeyed(byte[] array, int offset) {
         byte marker = getMarker(array, offset);
-        return marker <= KeyedCommand.MARKER && marker >= KeyedCommand.FORMER_RESULT_MARKER;
+        return marker <= KeyedCommand.MARKER && marker >= KeyedCommand.EXTENDED_PROBE_MARKER;
     }
 
     private static byte getMarker(byte[] array, int offset) {
@@ -438,6 +534,6 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     private static int getContentOffset(byte[] array, int offset) {
-        return Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.CONTENT_OFFSET;
+        return Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.getContentOffset(getMarker(array, offset));
     }
 }

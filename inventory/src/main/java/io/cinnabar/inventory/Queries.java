@@ -115,6 +115,19 @@ final class Queries {
     }
 
     @Nullable
+    Cause readTaggedDeparture(ByteWriter result) {
+        DepartureHeader header = departures.getHeader(0);
+        if (!header.exists()) {
+            return Cause.DEPARTURE_NOT_FOUND;
+        }
+        header.writeDefinition(result.writeBoolean(true)
+                .writeLong(DepartureTags.computeTag(departures.get(0)))
+                .writeInt(header.getDefinitionHash())
+                .writeBoolean(header.isSalesOpen()));
+        return null;
+    }
+
+    @Nullable
     Cause readImportFence(ByteWriter result) {
         StoredImportFence.read(departures.getContext().getSegment(0)).write(result.writeBoolean(true));
         return null;

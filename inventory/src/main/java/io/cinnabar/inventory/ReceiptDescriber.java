@@ -96,18 +96,25 @@ final class ReceiptDescriber {
     }
 
     /**
-     * Returns whether {@code stored}, a keyed result, is that of the sale that used the selected command's booking id. An
-     * id is unique only per departure, so a receipt accounts only for the departures of its reference.
+     * Returns whether other sales account for each use of the selected command's booking id. An id is unique only per
+     * departure, so {@code stored}, a keyed result, accounts only for the departures of its reference.
+     *
+     * @param otherSaleMask the key indexes whose departures have the record of such a sale
      */
-    boolean isReceiptOfSale(@Nullable StoredResult stored, ExecutionContext context) {
+    boolean isIdUsedOnlyByOtherSales(@Nullable StoredResult stored, int otherSaleMask, ExecutionContext context) {
         BookingReference reference = stored == null ? null : findFirstReference(stored);
-        if (reference == null || !reference.id().equals(new BookingId(request.idHigh, request.idLow))) {
+        List<BookingReference.Key> receiptKeys =
+                reference != null && reference.id().equals(new BookingId(request.idHigh, request.idLow))
+                        ? reference.keys()
+                        : List.of();
+        if (receiptKeys.isEmpty() && otherSaleMask == 0) {
             return false;
         }
         departures.bind(context, request.keyCount);
         for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
             long segmentKey = Envelope.getSegmentKey(request.array, request.offset, keyIndex);
-            if (reference.keys().stream().noneMatch(key -> key.segmentKey() == segmentKey)
+            if ((otherSaleMask & (1 << keyIndex)) == 0
+                    && receiptKeys.stream().noneMatch(key -> key.segmentKey() == segmentKey)
                     && history.isIdUsed(keyIndex, request.idHigh, request.idLow)) {
                 return false;
             }

@@ -15,6 +15,7 @@ import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Opcode;
+import io.cinnabar.protocol.inventory.Precondition;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,10 @@ final class Request {
 
     long importId;
 
+    /** Null unless the command is wrapped in a {@link Command.Conditional}. */
+    @Nullable
+    Precondition precondition;
+
     /** For each stored stop, its index in the definition, or -1. */
     int[] newStopIndexes = new int[0];
 
@@ -125,6 +130,7 @@ final class Request {
             throw new MalformedMessageException("opcode=%s is invalid with isCommand=%s".formatted(opcode, isCommand));
         }
         expectedFence = null;
+        precondition = null;
         parseFields();
         reader.requireEnd();
     }
@@ -132,6 +138,7 @@ final class Request {
     private void parseFields() {
         switch (opcode) {
             case FENCED_IMPORT -> parseFencedCommand();
+            case CONDITIONAL -> parseConditionalCommand();
             case HOLD, BUY -> parseNewBooking();
             case PURCHASE, EXTEND, RELEASE, CANCEL, EXCHANGE, ERASE_DETAILS -> parseBookingUpdate();
             case GET_BOOKING -> readBookingId();
@@ -157,7 +164,11 @@ final class Request {
             case RETIRE_WITH_BOOKINGS ->
                 confirmedBookingCount = Varints.readInRange(reader, "confirmedBookingCount", 0, Integer.MAX_VALUE);
             case LIST_DEPARTURES -> filter = DepartureFilter.read(reader);
-            case GET_DEPARTURE, GET_IMPORT_FENCE, GET_SUMMARIES -> {}
+            case SCAN_DEPARTURES -> {
+                filter = DepartureFilter.read(reader);
+                checkRange("pageIndex", reader.readInt(), 0, Integer.MAX_VALUE);
+            }
+            case GET_DEPARTURE, GET_TAGGED_DEPARTURE, GET_IMPORT_FENCE, GET_SUMMARIES -> {}
         }
     }
 
@@ -214,6 +225,15 @@ final class Request {
         if (importId == 0 || !opcode.canBeFenced()) {
             throw new MalformedMessageException(
                     "importId=%d or opcode=%s is invalid in a fenced command".formatted(importId, opcode));
+        }
+        parseFields();
+    }
+
+    private void parseConditionalCommand() {
+        precondition = Precondition.read(reader);
+        opcode = Opcode.read(reader);
+        if (!opcode.canBeConditional()) {
+            throw new MalformedMessageException("opcode=%s takes no precondition".formatted(opcode));
         }
         parseFields();
     }

@@ -24,8 +24,12 @@ final class RequestValidator {
             requireFenceKey(Request.FENCE_KEY_INDEX);
             requireParts(Request.FENCE_KEY_INDEX, Envelope.ALL_PARTS);
         }
+        if (request.precondition != null) {
+            requireInOnlyKey(Envelope.ALL_PARTS);
+        }
         switch (request.opcode) {
-            case FENCED_IMPORT -> throw new IllegalStateException("opcode=FENCED_IMPORT was not unwrapped");
+            case FENCED_IMPORT, CONDITIONAL ->
+                throw new IllegalStateException("opcode=%s was not unwrapped".formatted(request.opcode));
             case GET_IMPORT_FENCE -> {
                 requireInOnlyKey(Parts.HEADER_MASK);
                 requireFenceKey(0);
@@ -48,6 +52,7 @@ final class RequestValidator {
                 }
             }
             case SET_SALES_OPEN,
+                    GET_TAGGED_DEPARTURE,
                     WITHDRAW_DEPARTURE,
                     SUSPEND_DEPARTURE,
                     SET_DELAY,
@@ -63,7 +68,7 @@ final class RequestValidator {
             case GET_AVAILABILITY -> requireInEveryKey(ALL_COACH_PARTS);
             case GET_SUMMARIES -> requireInEveryKey(Parts.BOOKING_PARTS_MASK);
             case GET_SEAT_MAP -> requireInOnlyKey(ALL_COACH_PARTS);
-            case GET_MANIFEST, LIST_DEPARTURES -> requireInOnlyKey(Parts.BOOKING_PARTS_MASK);
+            case GET_MANIFEST, LIST_DEPARTURES, SCAN_DEPARTURES -> requireInOnlyKey(Parts.BOOKING_PARTS_MASK);
             case GET_DEPARTURE -> requireInOnlyKey(Parts.HEADER_MASK);
         }
     }

@@ -12,6 +12,7 @@ import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Result;
@@ -103,7 +104,8 @@ final class RandomTraffic {
             case 0 -> new Command.SetDelay(definition.id(), random.nextInt(2));
             case 2 -> {
                 lastRetiredDeparture = definition.id();
-                plannedCommands.add(new Command.SetSalesOpen(definition.id(), false));
+                plannedCommands.add(new Precondition(Precondition.Tags.ANY, null, null)
+                        .applyTo(new Command.SetSalesOpen(definition.id(), false)));
                 plannedCommands.add(new Command.RetireDeparture(definition.id()));
                 plannedCommands.add(new Command.LoadDeparture(definition));
                 yield new Command.LoadDeparture(definition);

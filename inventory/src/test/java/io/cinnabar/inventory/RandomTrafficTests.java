@@ -3,6 +3,7 @@ package io.cinnabar.inventory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.BookedLine;
@@ -76,7 +77,8 @@ class RandomTrafficTests {
                 Operation<?> operation =
                         random.nextInt(4) == 0 ? traffic.createQuery() : traffic.createCommand(inventory.now);
                 if (operation instanceof Command<?> command && step % 4 == 0) {
-                    KeyedCommand.Request<?> keyed = KeyedCommand.Request.forBooking(step, true);
+                    KeyedCommand.Request<?> keyed =
+                            KeyedCommand.Request.forBooking(CommandFingerprints.packFingerprint(step, step % 3), true);
                     operation = step % 16 == 0
                             ? keyed.createRejection(new Rejection(Rejection.Cause.SOLD_OUT, 0, null, 0), "message")
                             : keyed.createExecution(command);

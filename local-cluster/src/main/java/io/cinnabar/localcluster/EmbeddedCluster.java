@@ -12,6 +12,7 @@ import io.cinnabar.replica.maintenance.MaintenanceSettings;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.Generations;
+import io.cinnabar.server.config.RollbackSettings;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.storage.log.LogSettings;
@@ -68,7 +69,8 @@ public final class EmbeddedCluster implements AutoCloseable {
                 replicaDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY),
                 Map.of(),
                 SETTINGS,
-                ServerConfiguration.DERIVED_FROM_MACHINE);
+                ServerConfiguration.DERIVED_FROM_MACHINE,
+                RollbackSettings.DEFAULT);
         servers.put(replicaId, new Server(configuration, stateMachines));
     }
 

@@ -1,10 +1,10 @@
 package io.cinnabar.migration;
 
 import io.cinnabar.engine.CommandBatch;
-import io.cinnabar.engine.PayloadCodec;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.checkpoint.ImageWriter;
+import io.cinnabar.engine.deduplication.ResultStore;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.snapshot.Snapshot;
@@ -13,22 +13,19 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.Limits;
-import io.cinnabar.replica.storage.Migration;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.StorageException;
-import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.zip.CRC32C;
 
 /**
  * Imports an {@link OldState}, replays old entries on it, and stores the outcome. The old details stay in their files
- * until then. Thread-safe: {@link #close} cancels a running call, and waits for it.
+ * until then. Not thread-safe.
  */
-final class InventoryConversion implements Migration.Conversion {
+final class InventoryConversion implements AutoCloseable {
     /** A details store that buffers more has failed to write, and would otherwise go on buffering. */
     private static final int MAX_BUFFERED_RUN_COUNT = 32;
 
@@ -41,8 +38,6 @@ final class InventoryConversion implements Migration.Conversion {
     private LogPoint point;
     private long lastDetailsId;
     private boolean isImported;
-    private volatile boolean isCancelled;
-    private boolean isClosed;
 
     /** Takes ownership of {@code oldState}, and reads it on first use. */
     InventoryConversion(OldState oldState, int maxTableBytes) {
@@ -53,8 +48,8 @@ final class InventoryConversion implements Migration.Conversion {
         guard = new CapacityGuard(engine.getState(), maxTableBytes);
     }
 
-    @Override
-    public synchronized void replayEntry(LogEntry entry) {
+    /** Executes the next entry, and ignores one that the state has passed. */
+    void replayEntry(LogEntry entry) {
         importOnce();
         if (entry.index() <= point.index()) {
             return;
@@ -70,21 +65,23 @@ final class InventoryConversion implements Migration.Conversion {
         point = new LogPoint(entry.index(), entry.term(), entry.logTime(), position);
     }
 
-    /** Throws if replaying the next entries could be uncertain. It does not replay them, as they may never commit. */
-    synchronized void requireRoomFor(List<LogEntry> entries) {
-        importOnce();
-        List<byte[]> payloads = entries.stream()
-                .filter(entry -> entry.type() == EntryType.COMMANDS)
-                .map(entry -> PayloadCodec.unpack(entry).payload())
-                .toList();
-        if (!guard.hasCapacityFor(payloads)) {
-            throw new Migration.UncertainReplayException(
-                    "release 0.1 may have refused a command after index=%d for lack of room".formatted(point.index()));
-        }
+    LogPoint getPoint() {
+        return point;
     }
 
-    @Override
-    public synchronized void storeCheckpoint(CheckpointStore store, int formatVersion) {
+    /** Returns the time until which release 0.1 would have kept its last result, or 0 if it has none. */
+    long findLastRetentionEnd() {
+        long[] retentionEnd = {0};
+        for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
+            ResultStore.forEachResult(engine.getState().getSharedSegment(partitionNumber), point.logTime(), stored -> {
+                retentionEnd[0] = Math.max(retentionEnd[0], stored.retentionEnd());
+            });
+        }
+        return retentionEnd[0];
+    }
+
+    /** The bytes follow {@code formatVersion}, that of the next entry, as a peer of release 0.2 may have converted there. */
+    void storeCheckpoint(CheckpointStore store, int formatVersion) {
         importOnce();
         lastDetailsId = 0;
         try (Checkpoint empty = Checkpoint.createEmpty();
@@ -100,11 +97,9 @@ final class InventoryConversion implements Migration.Conversion {
                         return copyDetails(id, length, details);
                     });
             for (long key : copier.listKeys()) {
-                requireNotCancelled();
                 copier.copyDeparture(key);
             }
             for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
-                requireNotCancelled();
                 copier.copyResults(partitionNumber);
             }
             try (Snapshot snapshot = target.openSnapshot()) {
@@ -115,24 +110,16 @@ final class InventoryConversion implements Migration.Conversion {
 
     @Override
     public void close() {
-        isCancelled = true;
-        synchronized (this) {
-            if (!isClosed) {
-                isClosed = true;
-                engine.close();
-                replayDetails.close();
-                oldState.close();
-            }
-        }
+        engine.close();
+        replayDetails.close();
+        oldState.close();
     }
 
-    private void importOnce() {
-        requireNotCancelled();
+    void importOnce() {
         if (!isImported) {
             isImported = true;
             SegmentImporter importer = new SegmentImporter(engine.getState(), point.logTime());
             oldState.readSegments(segment -> {
-                requireNotCancelled();
                 importer.importSegment(segment);
                 guard.addSegment(segment);
             });
@@ -146,8 +133,9 @@ final class InventoryConversion implements Migration.Conversion {
             engine.setPosition(replayDetails.getNextId() - 1);
             engine.executeCommand(array, offset, entry.logTime(), result);
             if (!guard.addCommand(array, offset, new ByteReader(result.getArray(), 0, result.getLength()))) {
-                throw new Migration.UncertainReplayException(
-                        "release 0.1 may have refused a command at index=%d for lack of room in segmentKey=%x"
+                throw new StorageException(
+                        ("release 0.1 may have refused a command at index=%d for lack of capacity in segmentKey=%x."
+                                        + " Nothing was changed: start release 0.1 again, stop all clients, and run `cinnabar checkpoint`")
                                 .formatted(entry.index(), Envelope.getSegmentKey(array, offset, 0)));
             }
         });
@@ -164,11 +152,5 @@ final class InventoryConversion implements Migration.Conversion {
         checksum.update(detailsBuffer, 0, length);
         target.append(++lastDetailsId, detailsBuffer, 0, length, (int) checksum.getValue());
         return lastDetailsId;
-    }
-
-    private void requireNotCancelled() {
-        if (isCancelled) {
-            throw new CancellationException("the conversion is closed");
-        }
     }
 }

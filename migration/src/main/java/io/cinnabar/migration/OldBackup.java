@@ -2,6 +2,7 @@ package io.cinnabar.migration;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.cinnabar.backup.BackupHeader;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -21,7 +22,7 @@ import java.util.function.LongConsumer;
  * A backup of version 1 or 2. After the header, each segment follows as {@code i64 key, i32 head length, head} and the
  * details that the head names. The digest covers the heads, and each head its details. An address is a file offset.
  */
-public final class OldBackup implements OldState {
+final class OldBackup implements OldState {
     private static final int HEADER_BYTES = 84;
     private static final int SEGMENT_PREFIX_BYTES = Long.BYTES + Integer.BYTES;
     private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -34,18 +35,17 @@ public final class OldBackup implements OldState {
     private final int segmentCount;
     private long offset;
 
-    /** Takes the fields of the verified header. */
-    public OldBackup(Path file, LogPoint point, long digest, int segmentCount) throws IOException {
+    OldBackup(Path file, BackupHeader header) throws IOException {
         this.file = file;
-        this.point = point;
-        this.digest = digest;
-        this.segmentCount = segmentCount;
+        point = header.point();
+        digest = header.digest();
+        segmentCount = header.segmentCount();
         channel = FileChannel.open(file);
         fileBytes = channel.size();
     }
 
     /** Checks every byte, and throws {@link DamagedFileException} at the first damage. Reports the bytes read. */
-    public void verify(LongConsumer progress) {
+    void verify(LongConsumer progress) {
         long[] prefixBytes = {HEADER_BYTES};
         readSegments(_ -> {
             prefixBytes[0] += SEGMENT_PREFIX_BYTES;
@@ -54,7 +54,7 @@ public final class OldBackup implements OldState {
     }
 
     /** Converts the backup into an empty store. {@link #verify} comes first: a damaged head is found only at the end. */
-    public void restore(CheckpointStore store) {
+    void restore(CheckpointStore store) {
         try (InventoryConversion conversion = new InventoryConversion(this, CapacityGuard.MAX_TABLE_BYTES)) {
             conversion.storeCheckpoint(store, FormatVersion.CURRENT);
         }

@@ -29,12 +29,15 @@ final class OldCheckpoint implements OldState {
         }
     }
 
+    /** Leaves no file open. */
     void verifyExtents() {
-        for (int row = 0; row < manifest.getSegmentCount(); row++) {
-            files.readExtent(manifest.getHeadExtent(row));
-        }
-        for (int row = 0; row < manifest.getDetailsExtentCount(); row++) {
-            files.readExtent(manifest.getDetailsExtent(row));
+        try (files) {
+            for (int row = 0; row < manifest.getSegmentCount(); row++) {
+                files.readExtent(manifest.getHeadExtent(row));
+            }
+            for (int row = 0; row < manifest.getDetailsExtentCount(); row++) {
+                files.readExtent(manifest.getDetailsExtent(row));
+            }
         }
     }
 

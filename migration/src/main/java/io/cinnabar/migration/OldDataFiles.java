@@ -15,8 +15,6 @@ import java.util.zip.CRC32C;
  * extents by ascending key, so reading them in that order reads each file about once.
  */
 final class OldDataFiles implements AutoCloseable {
-    static final String NAME_PATTERN = "checkpoint-[0-9]+\\.data";
-
     private static final int BLOCK_BYTES = 256 << 10;
     private static final int MAX_BLOCK_COUNT = 512;
 

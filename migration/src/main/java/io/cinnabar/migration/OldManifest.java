@@ -1,6 +1,7 @@
 package io.cinnabar.migration;
 
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.replica.storage.UnconvertedData;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileSystem;
@@ -21,7 +22,7 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 final class OldManifest {
-    static final String NAME = "checkpoint.manifest";
+    static final String NAME = UnconvertedData.OLD_MANIFEST_NAME;
 
     private static final long MAGIC = 0x54464e4d_424e4e43L;
     private static final int VERSION = 1;

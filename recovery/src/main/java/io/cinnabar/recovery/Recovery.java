@@ -6,9 +6,11 @@ import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.recovery.RecoveryEffect.DiscardState;
+import io.cinnabar.recovery.RecoveryEffect.LoadCheckpoint;
 import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
 import io.cinnabar.recovery.RecoveryEffect.ObserveTerm;
 import io.cinnabar.recovery.Rejoin.CheckpointCondition;
+import io.cinnabar.recovery.fetch.FetchScheduler;
 import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message;
 import io.cinnabar.recovery.message.Message.FetchRefusal;
@@ -20,19 +22,20 @@ import io.cinnabar.recovery.message.Message.LeaseRenewal;
 import io.cinnabar.recovery.message.Message.StatusRequest;
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.recovery.message.MessageCodec;
+import io.cinnabar.recovery.repair.DetailsRepair;
 import io.cinnabar.recovery.source.FetchServer;
-import io.cinnabar.recovery.source.LeaseLimits;
 import io.cinnabar.recovery.source.SnapshotLeases;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts a {@link Rejoin} whenever one replica is behind its peers, and serves the peers that are behind it. Confined
- * to the core thread, except {@link #receive}.
+ * Starts a {@link Rejoin} whenever one replica is behind its peers, and a {@link DetailsRepair} when its details are
+ * damaged, and serves the peers that are behind it. Confined to the core thread, except {@link #receive}.
  */
 public final class Recovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
@@ -42,6 +45,7 @@ public final class Recovery {
     private final SnapshotLeases snapshotLeases;
     private final FetchServer server;
     private @Nullable Rejoin rejoin;
+    private @Nullable DetailsRepair detailsRepair;
     private RecoveryStatus lastStatus = RecoveryStatus.NONE;
     private long nextLeaderlessProbeNanos;
     private boolean hasReadFailed;
@@ -50,7 +54,7 @@ public final class Recovery {
     public Recovery(RecoveryContext context) {
         this.context = context;
         snapshotLeases = new SnapshotLeases(
-                context, () -> canServeState() ? context.host().openSnapshot() : null);
+                context, () -> canServeState() ? context.host().openLeasedSnapshot() : null);
         server = new FetchServer(context, snapshotLeases);
         boolean isDamaged = context.store().getDamage() != null;
         rejoin = new Rejoin(context, effects, isDamaged ? CheckpointCondition.DAMAGED : CheckpointCondition.TRUSTED);
@@ -67,6 +71,7 @@ public final class Recovery {
         if (rejoin != null) {
             rejoin.tick();
         }
+        tickDetailsRepair();
         probeIfLeaderless();
     }
 
@@ -88,6 +93,9 @@ public final class Recovery {
             if (effect instanceof LoadSnapshot) {
                 snapshotLeases.releaseAll();
             }
+            if (effect instanceof LoadSnapshot || effect instanceof LoadCheckpoint) {
+                closeDetailsRepair();
+            }
         }
         return dueEffects;
     }
@@ -97,11 +105,7 @@ public final class Recovery {
         try {
             if (FetchResponse.isFetchResponse(frame)) {
                 FetchResponse response = new FetchResponse(frame);
-                context.core().execute(() -> {
-                    if (rejoin != null) {
-                        rejoin.handleResponse(peerId, response);
-                    }
-                });
+                context.core().execute(() -> forEachScheduler(scheduler -> scheduler.handleResponse(peerId, response)));
             } else {
                 Message message = MessageCodec.decode(frame);
                 context.core().execute(() -> handleMessage(peerId, message));
@@ -119,6 +123,7 @@ public final class Recovery {
 
     public void onPeerDisconnected(int peerId) {
         server.handleDisconnection(peerId);
+        forEachScheduler(scheduler -> scheduler.handleDisconnection(peerId));
         if (rejoin != null) {
             rejoin.handleDisconnection(peerId);
         }
@@ -167,9 +172,14 @@ public final class Recovery {
                 : lastStatus;
     }
 
-    /** Takes effect at the next {@link #tick}. */
-    public void setLeaseLimits(LeaseLimits limits) {
-        snapshotLeases.setLimits(limits);
+    /** Returns how long a rejoin of several seconds will still take, or why it cannot end; otherwise null. */
+    public @Nullable String describeProgress() {
+        return rejoin == null ? null : rejoin.describeProgress();
+    }
+
+    /** Ends the oldest leases, from the next {@link #tick} on, while the undo logs exceed {@code byteCount}. */
+    public void setMaxUndoBytes(long byteCount) {
+        snapshotLeases.setMaxUndoBytes(byteCount);
     }
 
     /**
@@ -202,14 +212,14 @@ public final class Recovery {
         return server.isPeerCatchingUp(peerId);
     }
 
-    /** Returns whether this replica holds a snapshot for a peer. */
+    /** Returns whether a peer is fetching the state of this replica. */
     public boolean isServingTransfer() {
-        return !snapshotLeases.isEmpty();
+        return server.isServingState();
     }
 
-    /** Is {@link #isServingTransfer}, but false while a peer that has begun again after a stall fetches nothing. */
-    public boolean isServingActiveTransfer() {
-        return snapshotLeases.hasActiveLease();
+    /** Returns whether the transfer can go on after a full disk without the deletion of its base. */
+    public boolean isTransferProgressing() {
+        return rejoin != null && rejoin.isTransferProgressing();
     }
 
     private void pollRejoin(Rejoin running) {
@@ -222,6 +232,36 @@ public final class Recovery {
             rejoin = null;
         } else if (effects.isEmpty()) {
             running.sendFetchRequests();
+        }
+    }
+
+    /** A transfer leaves out the damaged files itself. */
+    private void tickDetailsRepair() {
+        StateView state = context.host().getStateView();
+        if (!state.hasDamagedDetails() || state.origin() != StateView.Origin.CHECKPOINT) {
+            closeDetailsRepair();
+            return;
+        }
+        if (detailsRepair == null) {
+            detailsRepair = new DetailsRepair(context, effects);
+        }
+        detailsRepair.tick();
+    }
+
+    private void closeDetailsRepair() {
+        if (detailsRepair != null) {
+            detailsRepair.close();
+            detailsRepair = null;
+        }
+    }
+
+    /** A scheduler ignores the answers to the requests of another. */
+    private void forEachScheduler(Consumer<FetchScheduler> action) {
+        if (rejoin != null) {
+            action.accept(rejoin.getScheduler());
+        }
+        if (detailsRepair != null) {
+            action.accept(detailsRepair.getScheduler());
         }
     }
 
@@ -251,18 +291,14 @@ public final class Recovery {
         switch (message) {
             case StatusRequest request -> {
                 // A peer that is behind does not campaign, so it must not wait for a log that may be damaged.
-                boolean canServeLog = rejoin == null || rejoin.canServeLog();
+                boolean canServeLog = rejoin == null || !rejoin.isRepairing();
                 server.handleStatusRequest(peerId, request, canServeLog, isCompleteCopy(), canServeState());
             }
             case FetchRequest request -> server.handleRequest(peerId, request);
             case LeaseRenewal renewal -> snapshotLeases.renew(peerId, renewal);
             case LeaseRelease release -> snapshotLeases.release(peerId, release.sessionId());
             case StatusResponse response -> handleStatus(peerId, response);
-            case FetchRefusal refusal -> {
-                if (rejoin != null) {
-                    rejoin.handleRefusal(peerId, refusal);
-                }
-            }
+            case FetchRefusal refusal -> forEachScheduler(scheduler -> scheduler.handleRefusal(peerId, refusal));
             case LeaseOffer offer -> {
                 if (rejoin == null || !rejoin.handleOffer(peerId, offer)) {
                     context.sendMessage(peerId, new LeaseRelease(offer.sessionId()));
@@ -278,6 +314,9 @@ public final class Recovery {
 
     private void handleStatus(int peerId, StatusResponse response) {
         effects.add(new ObserveTerm(response.term()));
+        if (detailsRepair != null) {
+            detailsRepair.handleStatus(peerId, response);
+        }
         LogView log = context.host().getLogView();
         if (rejoin != null) {
             rejoin.handleStatus(peerId, response);

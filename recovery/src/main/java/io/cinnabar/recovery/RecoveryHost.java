@@ -24,9 +24,20 @@ public interface RecoveryHost {
     /** Returns the state at the last dispatched entry. */
     Snapshot openSnapshot();
 
+    /** Is {@link #openSnapshot} for a peer. */
+    default Snapshot openLeasedSnapshot() {
+        return openSnapshot();
+    }
+
     /** Returns the bytes of the state's lines that changed after {@code baseIndex}. Thread-safe; takes milliseconds. */
     long countChangedBytes(long baseIndex);
 
-    /** Returns the details of the present state, which keeps those of an open snapshot. */
+    /** Returns the details of the present state. */
     FileDetailsStore getDetails();
+
+    /** Returns the history of the present state. */
+    StateHistory getHistory();
+
+    /** Returns by how much the files of details may grow, or if negative, by how much they must shrink. */
+    long getSpareDiskBytes();
 }

@@ -12,8 +12,6 @@ import io.cinnabar.recovery.RecoveryEffect.StoreCheckpoint;
 import io.cinnabar.recovery.StateView.Origin;
 import io.cinnabar.recovery.fetch.FetchScheduler;
 import io.cinnabar.recovery.fetch.SourceSet;
-import io.cinnabar.recovery.message.FetchResponse;
-import io.cinnabar.recovery.message.Message.FetchRefusal;
 import io.cinnabar.recovery.message.Message.LeaseDenial;
 import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.recovery.message.Message.StatusResponse;
@@ -54,6 +52,7 @@ final class Rejoin {
     private final RecoveryContext context;
     private final List<RecoveryEffect> effects;
     private final RejoinReport report;
+    private final RejoinRateMeter rateMeter;
     private final SourceSet sources;
     private final PeerProbe probe;
     private final FetchScheduler scheduler;
@@ -69,13 +68,11 @@ final class Rejoin {
     /** Whether an I/O error has stopped the state, so that it should come from the peers although the log goes on. */
     private boolean isStateUnreadable;
 
-    /** Whether a forced replica replicates and campaigns during its repair; see {@link #resumeLogIfNeeded}. */
-    private boolean isLogResumed;
-
-    private long resumeDeadlineNanos;
-
     /** Whether the latest plan found the missed log on the peers, and no larger than the missing state. */
     private boolean isMissedLogShort;
+
+    /** Whether the latest transfer that failed has left details for the next. */
+    private boolean hasSavedDetails;
 
     private int remainingTransferCount = MAX_TRANSFER_FAILURES;
 
@@ -113,12 +110,12 @@ final class Rejoin {
         isStateUnreadable = checkpointCondition == CheckpointCondition.UNREADABLE;
         this.checkpointCondition = isStateUnreadable ? CheckpointCondition.TRUSTED : checkpointCondition;
         startNanos = context.getNanos();
-        resumeDeadlineNanos = startNanos + MARKER_TIMEOUT_NANOS;
         report = new RejoinReport(context);
+        rateMeter = new RejoinRateMeter(startNanos);
         report.recordEvent("recovery_started");
         sources = new SourceSet(context.replicaId(), context.replicaCount());
         probe = new PeerProbe(context, sources);
-        scheduler = new FetchScheduler(context, sources, report);
+        scheduler = new FetchScheduler(context, sources, report::recordResponse);
         logCatchUp = new LogCatchUp(context, sources, effects);
         statePuller = new LogPuller(context, sources);
         servingCriterion = new ServingCriterion(context, report);
@@ -138,12 +135,15 @@ final class Rejoin {
         return report;
     }
 
-    boolean isRepairing() {
-        return checkpointCondition == CheckpointCondition.DAMAGED;
+    /** See {@link Recovery#describeProgress}. */
+    @Nullable
+    String describeProgress() {
+        return rateMeter.describeProgress(
+                phase instanceof Transferring(Transfer transfer) ? transfer.getMissingDetailsBytes() : 0);
     }
 
-    boolean canServeLog() {
-        return !isRepairing() || isLogResumed;
+    boolean isRepairing() {
+        return checkpointCondition == CheckpointCondition.DAMAGED;
     }
 
     /** Returns whether no damage or I/O error is known that keeps the local files from restoring the state. */
@@ -154,6 +154,15 @@ final class Rejoin {
     /** Returns whether a transfer may replace the stored checkpoint even if it is cancelled. */
     boolean isCommitting() {
         return phase instanceof Transferring(Transfer transfer) && transfer.isCommitting();
+    }
+
+    /** See {@link Recovery#isTransferProgressing}. */
+    boolean isTransferProgressing() {
+        boolean hasUnusedFiles = checkpointCondition != CheckpointCondition.TRUSTED
+                && (context.store().getPoint().index() > 0 || context.store().getDamage() != null);
+        return !hasUnusedFiles
+                && (hasSavedDetails
+                        || (phase instanceof Transferring(Transfer transfer) && transfer.isStateVerified()));
     }
 
     /** Returns whether the state is being replaced, or is known to be older than a peer's. */
@@ -178,6 +187,8 @@ final class Rejoin {
         LogView log = context.host().getLogView();
         StateView state = context.host().getStateView();
         logCatchUp.sampleCommitIndex(log);
+        rateMeter.sampleRates(
+                context.getNanos(), report.getReceivedBytes(), log, logCatchUp.getMode() == Mode.FOLLOWING, sources);
         if (probe.isRequestDue() && (needsPeers(log, state) || !log.hasLeader())) {
             sendStatusRequests();
         }
@@ -203,8 +214,7 @@ final class Rejoin {
                 || phase instanceof Transferring
                 || logCatchUp.getMode() == Mode.PULLING
                 || log.hasGap()
-                || isStateUnreadable
-                || isLogResumed) {
+                || isStateUnreadable) {
             logCatchUp.pull(log);
         }
 
@@ -239,12 +249,8 @@ final class Rejoin {
         probe.handleResponse(peerId, response);
     }
 
-    void handleResponse(int peerId, FetchResponse response) {
-        scheduler.handleResponse(peerId, response);
-    }
-
-    void handleRefusal(int peerId, FetchRefusal refusal) {
-        scheduler.handleRefusal(peerId, refusal);
+    FetchScheduler getScheduler() {
+        return scheduler;
     }
 
     /** Returns false if the offered snapshot is not needed. */
@@ -264,8 +270,7 @@ final class Rejoin {
     }
 
     void handleDisconnection(int peerId) {
-        sources.get(peerId).clearStatus();
-        scheduler.handleDisconnection(peerId);
+
         if (phase instanceof Transferring(Transfer transfer)) {
             transfer.handleDisconnection(peerId);
         }
@@ -275,7 +280,7 @@ final class Rejoin {
         statePuller.stop();
         servingCriterion.reset();
         logCatchUp.getPuller().stop();
-        logCatchUp.setMode(canServeLog() ? Mode.FOLLOWING : Mode.SUSPENDED);
+        logCatchUp.setMode(isRepairing() ? Mode.SUSPENDED : Mode.FOLLOWING);
         probe.startRound();
         return new Planning(context.getNanos() + delayNanos, isReplayStuck);
     }
@@ -318,7 +323,6 @@ final class Rejoin {
             loadCheckpointIfAbsent(state);
         }
         if (route == Route.NONE) {
-            resumeLogIfNeeded(log);
             return planning;
         }
         LOGGER.info(
@@ -336,26 +340,10 @@ final class Rejoin {
             return new Replaying();
         }
         isMissedLogShort = canReplay && planner.missedLogBytes() <= planner.missingStateBytes();
-        if (!log.hasGap() && !isLogResumed) {
+        if (!log.hasGap()) {
             logCatchUp.setMode(Mode.SUSPENDED);
         }
         return new Transferring(new Transfer(context, effects, sources, report, isReusable));
-    }
-
-    /**
-     * A peer that converts the state of an earlier release serves it only after a commit, and no peer wins an election
-     * against a longer forced log. So that log leads without a state, if it continues the log of a complete copy.
-     */
-    private void resumeLogIfNeeded(LogView log) {
-        long lastUnloggedIndex = getLastUnloggedIndex(log);
-        if (canServeLog() || !log.isForced() || sources.countCompleteCopiesAfter(lastUnloggedIndex - 1) == 0) {
-            resumeDeadlineNanos = context.getNanos() + MARKER_TIMEOUT_NANOS;
-        } else if (context.getNanos() - resumeDeadlineNanos >= 0) {
-            LOGGER.info(
-                    "no peer serves a state yet, so the forced log is replicated after index={}", lastUnloggedIndex);
-            isLogResumed = true;
-            logCatchUp.setMode(Mode.FOLLOWING);
-        }
     }
 
     /** Returns whether a peer can supply a snapshot that loses nothing, although it need not be ahead of the log. */
@@ -408,7 +396,6 @@ final class Rejoin {
                 effects.add(new InstallSnapshot(sources.getHighestTerm(), committed.point()));
                 checkpointCondition = CheckpointCondition.TRUSTED;
                 isStateUnreadable = false;
-                isLogResumed = false;
                 // A second transfer would discard this state, and could end just as far behind.
                 remainingTransferCount = 0;
                 if (isSuspended) {
@@ -416,7 +403,10 @@ final class Rejoin {
                 }
                 yield new Replaying();
             }
-            case Transfer.Failed failure -> handleFailure(failure, state);
+            case Transfer.Failed failure -> {
+                hasSavedDetails = transfer.hasSavedDetails();
+                yield handleFailure(failure, state);
+            }
         };
         servingCriterion.update(transfer.isStateVerified() && logCatchUp.getMode() == Mode.FOLLOWING, log, state);
         return next;
@@ -442,8 +432,9 @@ final class Rejoin {
         LOGGER.warn("the state transfer failed and will be planned again: {}", failure.reason());
         // Only a replay can decide between peers whose digests differ.
         remainingTransferCount = failure.isDisputed() ? 0 : remainingTransferCount - 1;
-        if (failure.cause() instanceof DamagedStateException && !isRepairing()) {
-            checkpointCondition = CheckpointCondition.SUSPECT;
+        if (failure.cause() instanceof DamagedStateException) {
+            context.store().dropProgress();
+            checkpointCondition = isRepairing() ? checkpointCondition : CheckpointCondition.SUSPECT;
         }
         if (state.origin() == Origin.TRANSFER) {
             effects.add(new DiscardState());
@@ -488,13 +479,16 @@ final class Rejoin {
     /** Each request also makes the peer keep the entries that this replica may need. */
     private void sendStatusRequests() {
         LogView log = context.host().getLogView();
-        long neededIndex = findFirstMissingIndex(log, context.host().getStateView());
+        StateView state = context.host().getStateView();
+        long neededIndex = findFirstMissingIndex(log, state);
         // Until the peers' digests agree, the transfer may have to yield to a replay.
         if (phase instanceof Transferring(Transfer transfer) && transfer.isDigestAgreed()) {
             long afterSnapshotIndex = transfer.getSnapshotIndex() + 1;
             neededIndex = logCatchUp.getMode() == Mode.SUSPENDED
                     ? afterSnapshotIndex
-                    : Math.min(afterSnapshotIndex, log.commitIndex() + 1);
+                    : Math.min(
+                            state.origin() == Origin.TRANSFER ? state.nextIndex() : afterSnapshotIndex,
+                            log.commitIndex() + 1);
         }
         probe.sendRequests(neededIndex, logCatchUp.getMode() != Mode.FOLLOWING, findTransferBase());
     }

@@ -76,6 +76,14 @@ public final class RejoinReport {
         return route != Route.NONE;
     }
 
+    long getReceivedBytes() {
+        long byteCount = 0;
+        for (long peerBytes : receivedBytes) {
+            byteCount += peerBytes;
+        }
+        return byteCount;
+    }
+
     void logSummary() {
         StringJoiner events = new StringJoiner(" ");
         timeline.forEach(event -> events.add(event.name() + "=" + event.millis()));

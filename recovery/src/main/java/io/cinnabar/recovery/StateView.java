@@ -7,7 +7,7 @@ package io.cinnabar.recovery;
  * @param queuedBytes the size of the queued entries
  * @param hasLargeBacklog whether over {@link RecoverySettings#maxBacklogEntries} of the local log await dispatch
  * @param pendingPartitionCount the partitions whose images have not been installed
- * @param hasDamagedDetails whether a file of details is known to be damaged
+ * @param hasDamagedDetails whether a file of details is known to be damaged, or stays unreadable
  */
 public record StateView(
         Origin origin,

@@ -9,12 +9,14 @@ import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Varints;
+import io.cinnabar.recovery.message.DetailsResponse;
 import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message;
 import io.cinnabar.recovery.message.MessageCodec;
 import io.cinnabar.recovery.message.Query;
 import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogPoint;
 import java.lang.management.ManagementFactory;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
@@ -78,7 +80,20 @@ final class FetchServerTests {
         assertRefused(new Query.LinesQuery(index, PARTITION_NUMBER, index + 1, 0, 1));
         assertRefused(new Query.LinesQuery(index + 1, PARTITION_NUMBER, ImageVersion.NO_BASE, 0, 1));
         assertRefused(new Query.LinesQuery(index, PARTITION_NUMBER ^ 1, ImageVersion.NO_BASE, 0, 1));
-        assertRefused(new Query.DetailsQuery(index, LongBuffer.wrap(new long[] {1, 1000})));
+    }
+
+    @Test
+    void detailsAreServedWithoutALeaseAndAnUnexecutedIdIsNotReleased() {
+        DetailsResponse response = DetailsResponse.decode(new ByteReader(fetchBody(
+                new Query.DetailsQuery(source.getHistory().getLastPoint(), LongBuffer.wrap(new long[] {1, 1000})))));
+
+        assertThat(response.records().listAbsentIds(new long[] {1, 1000})).containsExactly(1000);
+        assertThat(response.releasedIds().array()).isEmpty();
+    }
+
+    @Test
+    void detailsOfAnUnknownTermAreRefused() {
+        assertRefused(new Query.DetailsQuery(new LogPoint(1, 2, 0, 1), LongBuffer.wrap(new long[] {1})));
     }
 
     /** A copy for each request would exhaust the heap of every source of a transfer. */

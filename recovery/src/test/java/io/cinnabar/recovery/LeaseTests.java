@@ -4,7 +4,6 @@ import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.recovery.message.SnapshotMarker;
-import io.cinnabar.recovery.source.LeaseLimits;
 import io.cinnabar.storage.EntryType;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,7 +70,7 @@ class LeaseTests {
         long undoBytes = source.getMemoryUsage().undoBytes();
         assertThat(source.recovery.getRetainIndex()).isLessThan(laterIndex);
 
-        source.recovery.setLeaseLimits(new LeaseLimits(undoBytes / 2, 0));
+        source.recovery.setMaxUndoBytes(undoBytes / 2);
         cluster.runFor(1000);
 
         assertThat(source.getMemoryUsage().undoBytes()).isLessThan(undoBytes / 2);

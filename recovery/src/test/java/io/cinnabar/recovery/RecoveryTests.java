@@ -452,14 +452,16 @@ class RecoveryTests {
         subject.start();
         if (suffixPattern.equals("details")) {
             cluster.runUntil(() -> !subject.isRecovering());
-            for (int rank = 0; rank < TestCluster.KEY_COUNT && subject.damageCount == 0; rank++) {
+            for (int rank = 0; rank < TestCluster.KEY_COUNT; rank++) {
                 subject.dispatchRead(TestCluster.getKey(rank));
                 cluster.runFor(5);
             }
         }
-        cluster.runUntil(() -> subject.damageCount > 0);
+        cluster.runUntil(
+                () -> subject.damageCount > 0 && !subject.getStateView().hasDamagedDetails());
         cluster.verifyConvergence();
-        assertThat(subject.installCount).isEqualTo(1);
+
+        assertThat(subject.installCount).isEqualTo(suffixPattern.equals("details") ? 0 : 1);
     }
 
     @ParameterizedTest

@@ -25,7 +25,6 @@ import io.cinnabar.recovery.RecoveryEffect.StoreCheckpoint;
 import io.cinnabar.recovery.StateView.Origin;
 import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.recovery.message.MessageCodec;
-import io.cinnabar.recovery.transfer.Transfer;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -79,6 +78,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     private Origin origin;
     private CheckpointLoader loader;
     private FileDetailsStore details;
+    private StateHistory history;
     private Executor core;
     private Log log;
     private CheckpointStore store;
@@ -237,10 +237,10 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 syncedIndex,
                 commitIndex,
                 gapIndex,
+                false,
                 isBehindLeaderTail(),
                 !isBehindLeaderTail(),
                 isMarkedForRepair,
-                false,
                 false,
                 canAppend());
     }
@@ -257,7 +257,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 engine.getAppliedPoint().index(),
                 false,
                 engine.getPendingPartitionCount(),
-                false);
+                store.findDetailsDamage() != null);
     }
 
     @Override
@@ -278,6 +278,16 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     @Override
     public FileDetailsStore getDetails() {
         return details;
+    }
+
+    @Override
+    public StateHistory getHistory() {
+        return history;
+    }
+
+    @Override
+    public long getSpareDiskBytes() {
+        return Long.MAX_VALUE;
     }
 
     void reportDamage(RuntimeException damage) {
@@ -323,11 +333,13 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
             case LoadCheckpoint _ -> {
                 try (Checkpoint checkpoint = store.acquire()) {
                     replaceEngine(Origin.CHECKPOINT, checkpoint);
+                    history = new StateHistory(checkpoint.getPoint());
                     loader.start(engine.start(checkpoint.getPoint(), FormatVersion.CURRENT, details, loader::demand));
                 }
             }
             case LoadSnapshot snapshot -> {
                 replaceEngine(Origin.TRANSFER, snapshot.base());
+                history = new StateHistory(snapshot.point());
                 PartitionSource source =
                         (number, _) -> snapshot.demandListener().accept(number);
                 snapshot.startListener()
@@ -368,8 +380,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
         engine = new Engine(
                 AppendingStateMachine::new, EngineSettings.TINY, new EngineExecutors(core, workers, background));
         loader = new CheckpointLoader(checkpoint, CheckpointSettings.TINY, core, background, this::reportDamage);
-        details =
-                new FileDetailsStore(store, checkpoint, background, damage -> core.execute(() -> reportDamage(damage)));
+        details = new FileDetailsStore(store, checkpoint, background, _ -> damageCount++);
         origin = newOrigin;
         queuedEntries.clear();
     }
@@ -391,6 +402,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
             LogEntry entry = queuedEntries.isEmpty() ? cluster.entries.get((int) index - 1) : queuedEntries.remove();
             Engine target = engine;
             target.dispatch(entry, _ -> overtakingCommandCount += target.getPendingPartitionCount() > 0 ? 1 : 0);
+            history.recordPoint(target.getDispatchedPoint());
             if (entry.type() == EntryType.SNAPSHOT) {
                 recovery.onSnapshotMarker(entry);
             } else if (entry.type() == EntryType.CHECKPOINT && !isRecovering() && !checkpointer.isRunning()) {
@@ -419,7 +431,10 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     private void submitBackgroundTask(Runnable task) {
-        boolean isHung = areTransferSyncsHung && task.getClass().getNestHost() == Transfer.class;
+        boolean isHung = areTransferSyncsHung
+                && StackWalker.getInstance()
+                        .walk(frames -> frames.anyMatch(
+                                frame -> frame.getMethodName().matches("saveProgressIfDue|startCommit")));
         (isHung ? hungTasks : backgroundQueue).add(task);
     }
 

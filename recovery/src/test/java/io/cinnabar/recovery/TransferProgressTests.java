@@ -2,13 +2,20 @@ package io.cinnabar.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.Engine;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Varints;
 import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message.FetchRefusal;
 import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.MessageCodec;
 import io.cinnabar.recovery.message.Query.DetailsQuery;
 import io.cinnabar.recovery.message.Query.LogQuery;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -97,6 +104,42 @@ class TransferProgressTests {
 
         assertThat(subject.installCount).isZero();
         assertThat(refuser.logQueryCount).isGreaterThan(earlierCount);
+    }
+
+    @Test
+    void sourceThatDropsReferencedDetailsOnlyDelaysTheTransfer() {
+        subject.crash();
+        cluster.commitCommands(300);
+        Map<Long, Long> firstIdsByRequestId = new HashMap<>();
+        List<Long> droppedIds = new ArrayList<>();
+        cluster.messageFilter = message -> {
+            if (!FetchResponse.isFetchResponse(message)) {
+                if (MessageCodec.decode(message) instanceof FetchRequest request
+                        && request.query() instanceof DetailsQuery query) {
+                    firstIdsByRequestId.put(request.requestId(), query.ids().get(0));
+                }
+                return message;
+            }
+            FetchResponse response = new FetchResponse(message);
+            Long id = firstIdsByRequestId.get(response.getRequestId());
+            if (id == null || !droppedIds.isEmpty()) {
+                return message;
+            }
+            droppedIds.add(id);
+            ByteWriter release = new ByteWriter();
+            FetchResponse.begin(release, response.getRequestId(), response.getTerm(), response.getCommitIndex());
+            Varints.write(release.writeInt(0).writeInt(1), id);
+            cluster.get(1).getHistory().getLastPoint().encode(release);
+            return FetchResponse.end(release);
+        };
+        startTransfer(1000);
+        Engine firstEngine = subject.engine;
+
+        cluster.verifyConvergence();
+
+        assertThat(droppedIds).hasSize(1);
+        assertThat(subject.engine).isNotSameAs(firstEngine);
+        assertThat(subject.damageCount).isZero();
     }
 
     private void startTransfer(int linkBytesPerMillisecond) {

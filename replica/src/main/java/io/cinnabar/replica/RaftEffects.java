@@ -34,6 +34,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     private final PayloadResolver payloads;
     private final LatencyHistogram syncDurations = new LatencyHistogram();
     private boolean isLogStarted;
+    private boolean hasBeenConfirmed;
     private long pendingMetadataSequence;
 
     /** Confined to the log executor. */
@@ -75,6 +76,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     }
 
     void register(ReplicaRegistry registry) {
+        registry.addStatusWarning(() -> hasBeenConfirmed ? null : storage.describeCopy());
         PeerMessageRouter router = registry.getPeerRouter();
         router.registerDecoder(PeerMessageType.RAFT, (peerId, body) -> {
             RaftMessage message = RaftMessageCodec.decode(body);
@@ -113,9 +115,11 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
             raft.onCheckpointSynced(storage.checkpoints().getPoint().index());
         }
         raft.flush();
+        hasBeenConfirmed = hasBeenConfirmed || raft.getVotingState() == VotingState.CONFIRMED;
         // Starting the log removes a damaged tail, which is the evidence for the stale flag until that is durable.
         if (!isLogStarted && raft.isMetadataDurable() && !mayHoldOnlyCopy()) {
             isLogStarted = true;
+            recordSyncedEntry();
             storage.log().start(this::executeLogTask, environment.executors().logFiles(), this::onLogSynced);
         }
         storage.log().advanceCommitIndex(raft.getStoredCommitIndex());
@@ -128,6 +132,15 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
                 && raft.getLeaderId() == Raft.NO_REPLICA;
     }
 
+    private void recordSyncedEntry() {
+        long index = raft.getSyncedIndex();
+        // A pending reset or skip has advanced the synced index, but not yet the stored log.
+        if (raft.getStoredCommitIndex() == Math.min(index, raft.getCommitIndex())) {
+            LogEntry entry = raft.getEntry(index);
+            storage.directory().recordSyncedEntry(index, entry == null ? 0 : entry.term());
+        }
+    }
+
     private void executeLogTask(Runnable task) {
         environment.executors().log().execute(() -> {
             writeStartNanos = environment.getNanos();
@@ -136,7 +149,10 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     }
 
     private void onLogSynced(long sequence) {
-        core.execute(() -> raft.onLogSynced(sequence));
+        core.execute(() -> {
+            raft.onLogSynced(sequence);
+            recordSyncedEntry();
+        });
         long nowNanos = environment.getNanos();
         syncDurations.recordDuration(nowNanos - writeStartNanos, 1);
         writeStartNanos = nowNanos;
@@ -157,16 +173,19 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
 
     @Override
     public void appendToLog(long sequence, List<LogEntry> entries, long commitIndex) {
+        storage.directory().limitSyncedEntry(entries.getFirst().index() - 1);
         storage.log().append(sequence, entries, commitIndex);
     }
 
     @Override
     public void resetLog(long sequence, long index, long term) {
+        storage.directory().limitSyncedEntry(index);
         storage.log().reset(sequence, index, term);
     }
 
     @Override
     public void skipLog(long sequence, SkipPoint point) {
+        storage.directory().limitSyncedEntry(point.index());
         storage.log().skip(sequence, point);
     }
 

@@ -24,6 +24,7 @@ import io.cinnabar.recovery.RecoveryEffect.Skip;
 import io.cinnabar.recovery.RecoveryEffect.StoreCheckpoint;
 import io.cinnabar.recovery.RecoveryHost;
 import io.cinnabar.recovery.RecoverySettings;
+import io.cinnabar.recovery.StateHistory;
 import io.cinnabar.recovery.StateView;
 import io.cinnabar.replica.request.ProposalRouter;
 import io.cinnabar.replica.state.StateApplier;
@@ -139,10 +140,10 @@ final class RecoveryDriver implements RecoveryHost {
                 raft.getSyncedIndex(),
                 raft.getLastIndex(),
                 raft.getGapIndex(),
+                !raft.isSkipPending() && raft.isMetadataDurable(),
                 raft.isBehindLeaderTail(),
                 isVoting(),
                 raft.isAwaitingRepair(),
-                raft.isForced(),
                 raft.canSkip(),
                 raft.canAppendCommitted());
     }
@@ -159,8 +160,13 @@ final class RecoveryDriver implements RecoveryHost {
 
     @Override
     public Snapshot openSnapshot() {
-        observer.onSnapshotLeased(raft.getGapIndex());
         return applier.getEngine().openSnapshot();
+    }
+
+    @Override
+    public Snapshot openLeasedSnapshot() {
+        observer.onSnapshotLeased(raft.getGapIndex());
+        return openSnapshot();
     }
 
     @Override
@@ -170,7 +176,17 @@ final class RecoveryDriver implements RecoveryHost {
 
     @Override
     public FileDetailsStore getDetails() {
-        return applier.getDetails();
+        return applier.getState().getDetails();
+    }
+
+    @Override
+    public StateHistory getHistory() {
+        return applier.getState().getHistory();
+    }
+
+    @Override
+    public long getSpareDiskBytes() {
+        return applier.getState().getSpareDiskBytes();
     }
 
     private void applyEffect(RecoveryEffect effect) {

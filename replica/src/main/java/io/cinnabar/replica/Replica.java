@@ -26,7 +26,6 @@ import io.cinnabar.replica.status.LeadershipMonitor;
 import io.cinnabar.replica.status.LogRateMonitor;
 import io.cinnabar.replica.status.LogTimeMonitor;
 import io.cinnabar.replica.status.PeerCommitMonitor;
-import io.cinnabar.replica.status.ReadFailureMonitor;
 import io.cinnabar.replica.status.ReplicaCondition;
 import io.cinnabar.replica.status.ReplicaDiagnostics;
 import io.cinnabar.replica.storage.ReplicaStorage;
@@ -72,7 +71,6 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final RequestPath requests;
     private final StateHolder state;
     private final Maintenance maintenance;
-    private final ReadFailureMonitor readFailures;
     private final HealthMonitor health;
     private final StateApplier applier;
     private final RecoveryDriver recoveryDriver;
@@ -112,9 +110,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         requests = new RequestPath(commands, reads, core, environment.nanoClock());
         state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
         reads.setDetailsDamageCheck(() -> state.getDetailsDamage() != null);
+        reads.setRetryIndex(state::getReadRetryIndex);
         maintenance =
                 new Maintenance(environment, settings, storage, state, proposals, core, observer, this::repairState);
-        readFailures = new ReadFailureMonitor(environment, storage.checkpoints(), core, this::replaceUnreadableState);
         health = new HealthMonitor(
                 settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor(), environment.wallClock());
         applier = new StateApplier(environment, settings, storage, raftEffects, state, core, new ApplierListener());
@@ -141,13 +139,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
         replica.core.execute(() -> {
             replica.tickRaft(environment.getNanos());
 
-            if (replica.raft.isAwaitingRepair()
-                    || replica.isCheckpointLost()
-                    || storage.log().needsLaterCheckpoint()) {
+            if (replica.raft.isAwaitingRepair() || replica.isCheckpointLost()) {
                 replica.recovery.startRepair();
-            } else if (storage.hasOnlyOldCheckpoint()) {
-                // Recovery plans from the store, to which an old checkpoint is invisible.
-                replica.applier.loadCheckpoint();
             }
         });
         return replica;
@@ -275,12 +268,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
     /** Refuses new requests, and runs {@code listener} once the others are answered and another replica leads. */
     public void drain(Runnable listener) {
-        core.execute(() -> {
-            drainListener = listener;
-            if (applier.isMigrating()) {
-                applier.discardState();
-            }
-        });
+        core.execute(() -> drainListener = listener);
     }
 
     /** Frees memory and files. The executors must have stopped. */
@@ -300,7 +288,6 @@ public final class Replica implements RequestHandler, AutoCloseable {
         maintenance.getMemoryMonitor().register(router);
         peerCommits.register(router);
         router.addConnectionListener(peerId -> {
-            readFailures.onPeerConnected(environment.getNanos());
             if (peerId == raft.getLeaderId()) {
                 commands.resendAll(environment.getNanos());
             }
@@ -308,6 +295,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
         registry.registerAdminAction(Action.COMPUTE_DIGEST, _ -> proposals.propose(EntryType.DIGEST, NO_PAYLOAD));
         registry.registerAdminAction(Action.CHECKPOINT, _ -> proposals.propose(EntryType.CHECKPOINT, NO_PAYLOAD));
         registry.registerAdminAction(Action.TRANSFER_LEADERSHIP, leadership::transferLeadership);
+        registry.registerAdminAction(Action.VERIFY_DETAILS, state::verifyDetailsFile);
+        registry.addStatusWarning(recovery::describeProgress);
+        registry.addStatusWarning(() -> state.needsDetailsRepair()
+                ? "Some details are damaged or unreadable, and no peer has supplied them yet."
+                : null);
         observer.registerComponents(registry);
     }
 
@@ -353,11 +345,6 @@ public final class Replica implements RequestHandler, AutoCloseable {
         if (isLeader && recovery.isLogOverLimit()) {
             leadership.transferLeadership(Raft.NO_REPLICA);
         }
-        readFailures.tick(
-                nowNanos,
-                applier.isBasedOnCheckpoint() && raft.getLeaderId() != Raft.NO_REPLICA,
-                recovery.isServingActiveTransfer(),
-                state.getDetailsDamage());
         if (applier.isCurrent()) {
             requests.setDiskFull(maintenance.isDiskFull());
         }
@@ -431,13 +418,12 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 recoveryDriver.isVoting() && raft.isMetadataDurable() && !health.isDiskStalled(),
                 recovery.getReadiness(),
                 applier.hasLargeBacklog(),
-                state.getDetailsDamage() != null);
+                state.needsDetailsRepair());
     }
 
     /** Returns whether the log starts after the first entry, and neither a checkpoint nor a gap accounts for that. */
     private boolean isCheckpointLost() {
         return storage.checkpoints().getPoint().index() == 0
-                && !storage.hasOnlyOldCheckpoint()
                 && !raft.hasGap()
                 && storage.log().getFirstIndex() > 1;
     }
@@ -493,7 +479,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 state.isCheckpointing(),
                 engine.getMemoryUsage().getStateBytes(),
                 engine.getSegmentCount(),
-                repairCount + maintenance.getDiskMonitor().getDamageCount(),
+                repairCount
+                        + state.getDetailsRepairCount()
+                        + maintenance.getDiskMonitor().getDamageCount(),
                 startMillis,
                 state.getDigestMonitor().getLocalDigests(),
                 recovery.getStatus(),

@@ -10,7 +10,6 @@ import io.cinnabar.client.transport.Transport;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.StateMachine;
-import io.cinnabar.migration.InventoryMigration;
 import io.cinnabar.replica.Replica;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.maintenance.MemoryLimit;
@@ -31,6 +30,7 @@ import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.GuardedFileSystem;
 import io.cinnabar.storage.file.UnreadableFileException;
+import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.transport.MemberTable;
 import io.cinnabar.transport.NettyPeerTransport;
 import io.cinnabar.transport.PeerSettings;
@@ -57,6 +57,7 @@ public final class Server implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration CLEAN_STOP_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_HTTP_DELAY = Duration.ofSeconds(1);
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -70,6 +71,8 @@ public final class Server implements AutoCloseable {
     private final ServerSecurity security;
     private final ReplicaAddress listenAddress;
     private final MemberTable members;
+    private final DataDirectory dataDirectory;
+    private final Runnable stopPeerTransport;
     private final Replica replica;
     private final ReplicaMonitor monitor;
 
@@ -88,15 +91,11 @@ public final class Server implements AutoCloseable {
             SpaceReclaimer reclaimer = new SpaceReclaimer();
             FileSystem fileSystem = new GuardedFileSystem(
                     new DiskFileSystem(configuration.dataDirectory(), reclaimer::tryReclaim),
+                    configuration.rollback().runtimeDirectory(),
                     CheckpointStore::isDataFile);
             // The disk and the network stack each take about a tenth of a second to start, so they start together.
             Supplier<ReplicaStorage> opener = () -> ReplicaStorage.open(
-                    fileSystem,
-                    configuration.getIdentity(),
-                    configuration.settings(),
-                    stateMachines,
-                    background,
-                    InventoryMigration::new);
+                    fileSystem, configuration.getIdentity(), configuration.settings(), stateMachines, background);
             CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(opener, background);
 
             CompletableFuture<Long> incarnation =
@@ -111,7 +110,8 @@ public final class Server implements AutoCloseable {
             listenAddress =
                     ListenAddresses.chooseAddress(configuration, security.isTlsEnabled(), ServerSecurity::isLoopback);
             NettyPeerTransport transport = createTransport();
-            closeActions.addFirst(transport::close);
+            stopPeerTransport = transport::close;
+            closeActions.addFirst(stopPeerTransport);
             RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
             ReplicaStorage storage;
             try {
@@ -124,6 +124,10 @@ public final class Server implements AutoCloseable {
                         UnreadableFileRepair.reopenStorage(fileSystem, opener, e, () -> waitForPeerCommits(background));
                 openingStorage.obtrudeValue(storage);
             }
+            if (configuration.rollback().assumesRollback()) {
+                storage = storage.assumeRollback(configuration.getIdentity());
+            }
+            dataDirectory = storage.directory();
             if (security.isTlsEnabled()) {
                 TlsMarker.createIfAbsent(fileSystem);
             }
@@ -226,6 +230,23 @@ public final class Server implements AutoCloseable {
         if (api != null) {
             // The replica has only queued the last results for the event loops.
             api.drain(RESPONSE_TIMEOUT);
+        }
+    }
+
+    /**
+     * Stops the peer transport, and with it the core thread, and then stores the end of the log. That lets the next start
+     * trust a directory whose owner or modes have changed. A failure or a timeout equals a crash.
+     */
+    public void recordCleanStop() {
+        try {
+            CompletableFuture.runAsync(() -> {
+                        stopPeerTransport.run();
+                        dataDirectory.markStopped();
+                    })
+                    .orTimeout(CLEAN_STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            LOGGER.warn("the clean stop was not recorded: {}", e.getMessage());
         }
     }
 

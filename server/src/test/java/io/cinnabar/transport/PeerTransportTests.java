@@ -3,7 +3,9 @@ package io.cinnabar.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
@@ -16,6 +18,7 @@ import io.cinnabar.server.network.RawConnection;
 import io.cinnabar.server.network.RecordingListener;
 import io.cinnabar.server.network.RecordingListener.Delivery;
 import io.cinnabar.server.network.TestCluster;
+import io.cinnabar.server.network.TestResolverProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -311,6 +314,24 @@ final class PeerTransportTests {
 
     private static PeerSettings createSettings(int maxQueuedBytes, Duration silenceTimeout) {
         return new PeerSettings(1, maxQueuedBytes, silenceTimeout, Map.of());
+    }
+
+    @Test
+    void triesEveryAddressOfAPeersName() throws IOException {
+        cluster = new TestCluster(directory, 3, false);
+        ClusterConfiguration named = new ClusterConfiguration(
+                cluster.configuration.clusterId(),
+                cluster.configuration.addresses().stream()
+                        .map(address -> new ReplicaAddress(TestResolverProvider.HOST, address.port()))
+                        .toList());
+        List<Replica> replicas = new ArrayList<>();
+        for (int replicaId = 1; replicaId <= 3; replicaId++) {
+            RecordingListener listener = new RecordingListener();
+            MemberTable members = new MemberTable(named, replicaId, 0, new byte[0], _ -> {}, Runnable::run);
+            replicas.add(
+                    new Replica(cluster.startTransport(replicaId, PeerSettings.DEFAULT, listener, members), listener));
+        }
+        replicas.forEach(PeerTransportTests::waitUntilConnected);
     }
 
     private List<Replica> startReplicas(boolean useTls) throws IOException {

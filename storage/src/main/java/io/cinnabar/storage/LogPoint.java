@@ -18,4 +18,14 @@ public record LogPoint(long index, long term, long logTime, long position) {
     public void encode(ByteWriter writer) {
         writer.writeLong(index).writeLong(term).writeLong(logTime).writeLong(position);
     }
+
+    /** Returns whether this point can be {@code other}, or an earlier point of the same log. */
+    public boolean canPrecede(LogPoint other) {
+        return index <= other.index && term <= other.term && logTime <= other.logTime && position <= other.position;
+    }
+
+    /** Returns the later of two points of one log. */
+    public static LogPoint selectLater(LogPoint first, LogPoint second) {
+        return second.index > first.index ? second : first;
+    }
 }

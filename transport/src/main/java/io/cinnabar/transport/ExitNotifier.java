@@ -4,19 +4,21 @@ import io.cinnabar.client.transport.FramedConnection;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.protocol.wire.FrameType;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells one peer at once when this process dies, by an idle connection that only a {@link PrivateDescriptor} keeps open.
  * The lanes close 50 ms or more later, and the election would wait for that. Without this connection a failover is only
- * slower, so a failed dial is not repeated. Confined to {@link #eventLoop}, except where stated.
+ * slower, so each address is dialled once. Confined to {@link #eventLoop}, except where stated.
  */
 final class ExitNotifier {
     /** Lets the lanes' handshakes, and a rejoin's first steps, go first. */
@@ -56,8 +58,8 @@ final class ExitNotifier {
         }
     }
 
-    private void dial(InetSocketAddress address) {
-        if (isClosed || transport.isClosed()) {
+    private void dial(List<InetSocketAddress> addresses) {
+        if (addresses.isEmpty() || isClosed || transport.isClosed()) {
             return;
         }
         ChannelInitializer<Channel> initializer = new ChannelInitializer<>() {
@@ -67,7 +69,13 @@ final class ExitNotifier {
                 channel.pipeline().addLast(new Handshake(channel));
             }
         };
-        dialledChannel = Transport.connect(address, eventLoop, initializer).channel();
+        ChannelFuture connecting = Transport.connect(addresses.getFirst(), eventLoop, initializer);
+        dialledChannel = connecting.channel();
+        connecting.addListener(_ -> {
+            if (!connecting.isSuccess()) {
+                Transport.tryExecute(eventLoop, () -> dial(addresses.subList(1, addresses.size())));
+            }
+        });
     }
 
     private final class Handshake extends FramedConnection {

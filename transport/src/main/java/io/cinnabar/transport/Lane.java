@@ -57,6 +57,9 @@ final class Lane {
     private boolean isDialPending;
     private int dialFailureCount;
 
+    /** Selects among the addresses of the peer's host name. It advances with each failed dial. */
+    private int addressIndex;
+
     Lane(NettyPeerTransport transport, Peer peer, int index, EventLoop eventLoop) {
         this.transport = transport;
         this.peer = peer;
@@ -168,6 +171,7 @@ final class Lane {
     void handleDialFailure(@Nullable Throwable cause) {
         isDialPending = false;
         dialFailureCount++;
+        addressIndex++;
         awaitingConnection.forEach(parts -> queuedBytes.addAndGet(-Bytes.sumLengths(parts)));
         awaitingConnection.clear();
         if (index == CONTROL_INDEX && sender == null && !transport.isClosed()) {
@@ -246,11 +250,12 @@ final class Lane {
         }
     }
 
-    private void dial(InetSocketAddress address) {
+    private void dial(List<InetSocketAddress> addresses) {
         if (sender != null || transport.isClosed()) {
             isDialPending = false;
             return;
         }
+        InetSocketAddress address = addresses.get(Math.floorMod(addressIndex, addresses.size()));
         ChannelFuture connecting = Transport.connect(address, eventLoop, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {

@@ -248,7 +248,8 @@ final class ClientConnection extends FramedConnection {
         reader.requireEnd();
         if (request.action() != AdminRequest.Action.GET_STATUS && role != Role.ADMIN) {
             sendInvalid(frameId, List.of(RequestValidator.createForbidden(0, role, Role.ADMIN)));
-        } else if (request.argument() > context.listMembers().size()) {
+        } else if (request.action() != AdminRequest.Action.VERIFY_DETAILS
+                && request.argument() > context.listMembers().size()) {
             String message = "replicaId=%d is outside 0..%d"
                     .formatted(request.argument(), context.listMembers().size());
             sendInvalid(frameId, List.of(new InvalidRequest(0, Refusal.MALFORMED, message)));

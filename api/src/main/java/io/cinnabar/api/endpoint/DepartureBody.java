@@ -4,23 +4,27 @@ import static io.cinnabar.api.http.Json.requireField;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.cinnabar.client.named.NamedDeparture;
 import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A departure's definition as a client sends it: with defaults, and with a train and date unless the path has them. */
+/** A departure as a client reads and sends it. What it sends has defaults, and no train and date if the path has them. */
 record DepartureBody(
         @Nullable String train,
         @Nullable LocalDate date,
-        List<StopBody> stops,
-        List<CoachBody> coaches,
+        @Nullable Boolean salesOpen,
         @Nullable Instant salesCloseTime,
-        @Nullable Instant retireTime) {
+        @Nullable Instant retireTime,
+        List<StopBody> stops,
+        List<CoachBody> coaches) {
     record StopBody(
             String code,
             @Nullable String name,
@@ -58,6 +62,33 @@ record DepartureBody(
     DepartureBody {
         requireField("stops", stops);
         requireField("coaches", coaches);
+    }
+
+    static DepartureBody from(NamedDeparture departure) {
+        return new DepartureBody(
+                departure.train(),
+                departure.date(),
+                departure.salesOpen(),
+                departure.salesCloseTime(),
+                departure.retireTime(),
+                departure.stops().stream()
+                        .map(stop -> new StopBody(
+                                stop.code(),
+                                stop.name(),
+                                stop.arrivalTime(),
+                                stop.departureTime(),
+                                stop.pickupAllowed(),
+                                stop.dropOffAllowed()))
+                        .toList(),
+                departure.coaches().stream()
+                        .map(coach ->
+                                new CoachBody(coach.label(), coach.travelClass(), coach.kind(), coach.seatLabels()))
+                        .toList());
+    }
+
+    /** A load cannot set {@link #salesOpen}, and must not appear to, so the field is a condition. */
+    Command.DepartureCommand addConditions(Command.LoadDeparture command, Precondition precondition) {
+        return precondition.withSalesOpen(salesOpen).applyTo(command);
     }
 
     DepartureDefinition toDefinition() {

@@ -1,5 +1,6 @@
 package io.cinnabar.api.endpoint;
 
+import static io.cinnabar.api.endpoint.ConditionalRequests.parsePrecondition;
 import static io.cinnabar.api.endpoint.Results.toResponse;
 import static io.cinnabar.api.http.Json.requireField;
 
@@ -17,6 +18,7 @@ import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.wire.Role;
 import java.time.LocalDate;
@@ -107,7 +109,7 @@ final class DepartureEndpoints {
                 Route.createRead("GET", DEPARTURE_PATH, Role.READ, this::getDeparture),
                 new Route("POST", "/v1/departures", Role.ADMIN, this::loadDepartures)
                         .withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
-                createCommandRoute("PUT", "", this::loadDeparture).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
+                createCommandRoute("PUT", "", DepartureEndpoints::loadDeparture).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES),
                 createCommandRoute("DELETE", "", DepartureEndpoints::retireDeparture)
                         .withQueryParameters("delete_bookings"),
                 createCommandRoute("PUT", "/delay", DepartureEndpoints::setDelay),
@@ -123,62 +125,65 @@ final class DepartureEndpoints {
     /** These commands set a value, so they are safe to repeat and their key is optional. */
     private Route createCommandRoute(String method, String suffix, DepartureOperation operation) {
         return new Route(
-                method,
-                DEPARTURE_PATH + suffix,
-                Role.ADMIN,
-                request -> keys.runWithOptionalKey(
-                        request,
-                        inventory,
-                        List.of(),
-                        (target, requestId) -> operation
-                                .run(target, request, parseDeparture(request), requestId)
-                                .thenApply(DepartureEndpoints::toChangeResponse)));
+                        method,
+                        DEPARTURE_PATH + suffix,
+                        Role.ADMIN,
+                        request -> keys.runWithOptionalKey(
+                                request,
+                                inventory,
+                                List.of(),
+                                (target, requestId) -> operation
+                                        .run(target, request, parseDeparture(request), requestId)
+                                        .thenApply(DepartureEndpoints::toChangeResponse)))
+                .withPreconditions();
     }
 
     private Route createBlockRoute(String suffix, boolean blocked) {
         DepartureOperation operation = (target, request, departure, requestId) -> target.setSeatsBlocked(
-                departure, request.parseBody(SeatsBody.class).seats(), blocked, requestId);
+                departure, request.parseBody(SeatsBody.class).seats(), blocked, parsePrecondition(request), requestId);
         return createCommandRoute("POST", suffix, operation).withMaxBodyBytes(MAX_ADMIN_BODY_BYTES);
     }
 
-    /** Binds the key to this one departure, or a list that begins with it would find its result and continue. */
-    private CompletableFuture<NamedResult<Change>> loadDeparture(
+    private static CompletableFuture<NamedResult<Change>> loadDeparture(
             NamedInventory inventory, Request request, DepartureId departure, @Nullable UUID requestId) {
         DepartureBody body = request.parseBody(DepartureBody.class);
         Command.LoadDeparture command = new Command.LoadDeparture(body.toDefinition(departure));
-        // The result holds whether or not the binding succeeds.
-        return inventory
-                .operate(command, requestId)
-                .thenCompose(
-                        result -> keys.bindItems(requestId, List.of(command)).handle((_, _) -> result));
+        return inventory.operate(body.addConditions(command, parsePrecondition(request)), requestId);
     }
 
     private static CompletableFuture<NamedResult<Change>> retireDeparture(
             NamedInventory inventory, Request request, DepartureId departure, @Nullable UUID requestId) {
         int bookingCount = parseCount(request, "delete_bookings", 0, 0, Integer.MAX_VALUE);
-        return inventory.operate(new Command.RetireDeparture(departure, bookingCount), requestId);
+        return inventory.operate(
+                parsePrecondition(request).applyTo(new Command.RetireDeparture(departure, bookingCount)), requestId);
     }
 
     private static CompletableFuture<NamedResult<Change>> setDelay(
             NamedInventory inventory, Request request, DepartureId departure, @Nullable UUID requestId) {
         return inventory.operate(
-                new Command.SetDelay(
-                        departure, request.parseBody(DelayBody.class).minutes()),
+                parsePrecondition(request)
+                        .applyTo(new Command.SetDelay(
+                                departure, request.parseBody(DelayBody.class).minutes())),
                 requestId);
     }
 
     private static CompletableFuture<NamedResult<Change>> setSalesOpen(
             NamedInventory inventory, Request request, DepartureId departure, @Nullable UUID requestId) {
         boolean open = request.parseBody(SalesBody.class).open();
-        return inventory.operate(new Command.SetSalesOpen(departure, open), requestId);
+        return inventory.operate(
+                parsePrecondition(request).applyTo(new Command.SetSalesOpen(departure, open)), requestId);
     }
 
     /** Checks every definition before it submits any. Each is then a command of its own. */
     private CompletableFuture<Response> loadDepartures(Request request) {
-        List<Command.LoadDeparture> commands = request.parseBody(LoadBody.class).departures().stream()
-                .map(body -> new Command.LoadDeparture(body.toDefinition()))
+        List<Command.DepartureCommand> commands = request.parseBody(LoadBody.class).departures().stream()
+                .map(body -> body.addConditions(new Command.LoadDeparture(body.toDefinition()), Precondition.NONE))
                 .toList();
-        if (commands.stream().map(Command.LoadDeparture::departure).distinct().count() < commands.size()) {
+        if (commands.stream()
+                        .map(Command.DepartureCommand::departure)
+                        .distinct()
+                        .count()
+                < commands.size()) {
             throw new IllegalArgumentException("departures contains a train and date twice");
         }
         // A reused key must change nothing. The first item shares its id with every other request under that key.
@@ -195,7 +200,7 @@ final class DepartureEndpoints {
     private static CompletableFuture<Response> loadRemaining(
             NamedInventory inventory,
             NamedResult<Change> first,
-            List<Command.LoadDeparture> commands,
+            List<Command.DepartureCommand> commands,
             @Nullable UUID requestId) {
         List<CompletableFuture<Results.Item<ChangeBody>>> items = IntStream.range(0, commands.size())
                 .mapToObj(index -> (index == 0
@@ -243,7 +248,11 @@ final class DepartureEndpoints {
     }
 
     private CompletableFuture<Response> getDeparture(Request request) {
-        return toResponse(readInventory.getDeparture(parseDeparture(request)));
+        return readInventory
+                .getDeparture(parseDeparture(request))
+                .thenApply(Results::requireAccepted)
+                .thenApply(departure ->
+                        ConditionalRequests.respondToRead(request, DepartureBody.from(departure), departure.etag()));
     }
 
     private CompletableFuture<Response> getManifest(Request request) {

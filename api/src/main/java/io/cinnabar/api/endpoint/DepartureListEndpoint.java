@@ -37,6 +37,17 @@ final class DepartureListEndpoint {
     private CompletableFuture<Response> listDepartures(Request request) {
         DepartureFilter filter = new DepartureFilter(
                 findDate(request, "first_date"), findDate(request, "last_date"), request.findQueryParameter("train"));
+        if ("all".equals(request.findQueryParameter("limit"))) {
+            if (request.findQueryParameter("cursor") != null) {
+                throw new IllegalArgumentException("limit=all takes no cursor");
+            }
+            return new StreamedList<>(
+                            "departures",
+                            lister.openCursor(filter, request.eventLoop()),
+                            NamedDepartureSummary::from,
+                            request.eventLoop())
+                    .readPart();
+        }
         int limit = DepartureEndpoints.parseLimit(request);
         request.memory().reserve(limit * MAX_ROW_BYTES);
         return readPage(filter, parseCursor(request), limit)

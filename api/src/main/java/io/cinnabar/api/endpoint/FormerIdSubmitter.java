@@ -80,16 +80,6 @@ final class FormerIdSubmitter implements OperationSubmitter {
     }
 
     @Override
-    public UUID getFormerRequestId(UUID requestId) {
-        return formerId;
-    }
-
-    @Override
-    public boolean isLowHalfUnique(UUID requestId) {
-        return true; // It is a hash of the key.
-    }
-
-    @Override
     public boolean isRequestIdReused(Throwable failure) {
         return isRefused;
     }

@@ -8,6 +8,7 @@ import io.cinnabar.api.http.ProblemType;
 import io.cinnabar.api.http.Route;
 import io.cinnabar.api.metrics.ReplicaMetrics;
 import io.cinnabar.api.metrics.ReplicaMonitor;
+import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.named.DefinitionReadScheduler;
 import io.cinnabar.client.named.DepartureLister;
 import io.cinnabar.client.named.NamedInventory;
@@ -50,16 +51,15 @@ public final class HttpApi implements AutoCloseable {
             throws IOException {
         server = new HttpServer(listenAddress, security, settings);
         try {
-            FormerRequestIds formerIds = new FormerRequestIds();
             Supplier<BatchingSubmitter> submitters = createLoopSubmitters(monitor.getHandler(), server);
-            OperationSubmitter submitter = createSubmitter(submitters, formerIds);
+            OperationSubmitter submitter = createSubmitter(submitters);
             // Two caches, so that reads neither evict the definitions of commands nor use up their memory.
             long cacheBytes = Runtime.getRuntime().maxMemory() / 16;
             DefinitionReadScheduler scheduler = createScheduler();
             NamedInventory inventory =
                     new NamedInventory(submitter, cacheBytes, moveToDefinitionLoops(scheduler, server));
             NamedInventory readInventory = new NamedInventory(submitter, cacheBytes, scheduler);
-            IdempotencyKeys keys = new IdempotencyKeys(submitter, formerIds, security.hasFormerTokens());
+            IdempotencyKeys keys = new IdempotencyKeys(submitter, security.hasFormerTokens());
             ReplicaMetrics metrics = new ReplicaMetrics(monitor, cluster.getReplicaCount());
             metrics.registerCounter(
                     "log_events_dropped_total", "Log events that standard error did not take.", droppedLogEventCount);
@@ -121,8 +121,7 @@ public final class HttpApi implements AutoCloseable {
         return submitters::get;
     }
 
-    private static OperationSubmitter createSubmitter(
-            Supplier<BatchingSubmitter> submitters, FormerRequestIds formerIds) {
+    private static OperationSubmitter createSubmitter(Supplier<BatchingSubmitter> submitters) {
         return new OperationSubmitter() {
             @Override
             public <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
@@ -135,22 +134,16 @@ public final class HttpApi implements AutoCloseable {
             }
 
             @Override
-            public UUID getFormerRequestId(UUID requestId) {
-                return formerIds.getFormerId(requestId);
-            }
-
-            @Override
-            public boolean isLowHalfUnique(UUID requestId) {
-                return true; // It is a hash of the key.
-            }
-
-            @Override
             public boolean isRequestIdReused(Throwable failure) {
                 return ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED);
             }
 
             @Override
             public Throwable markOutcomeUnknown(Throwable failure) {
+                if (failure instanceof CinnabarException refusal
+                        && refusal.getReason() == CinnabarException.Reason.MEMORY_FULL) {
+                    return new ProblemException(ProblemType.MEMORY_FULL).withUnknownOutcome();
+                }
                 return failure instanceof ProblemException problem
                         ? problem.withUnknownOutcome()
                         : new ProblemException(ProblemType.OUTCOME_UNKNOWN, String.valueOf(failure.getMessage()));

@@ -13,9 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +30,6 @@ import org.jspecify.annotations.Nullable;
  * key works on every replica and across failures. Thread-safe.
  */
 final class IdempotencyKeys {
-    private static final String HEADER = Request.IDEMPOTENCY_KEY_HEADER;
-    private static final int MAX_KEY_LENGTH = 255;
-
-    private static final Pattern ANY_UUID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
-
-    /** Version 4 or 7. A name-based UUID can be the same in two applications. */
-    private static final Pattern RANDOM_UUID =
-            Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-[47]\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
-
     /** A request's commands. It may run several times, and must submit them through {@code inventory}. */
     interface KeyedCall {
         CompletableFuture<Response> run(NamedInventory inventory, UUID requestId);
@@ -51,15 +40,13 @@ final class IdempotencyKeys {
 
     private final OperationSubmitter submitter;
     private final StoredKeys storedKeys;
-    private final FormerRequestIds formerIds;
     private final boolean hasFormerTokens;
 
     /** If {@code hasFormerTokens}, stored keys may belong to tokens that the cluster no longer checks. */
-    IdempotencyKeys(OperationSubmitter submitter, FormerRequestIds formerIds, boolean hasFormerTokens) {
+    IdempotencyKeys(OperationSubmitter submitter, boolean hasFormerTokens) {
         this.hasFormerTokens = hasFormerTokens;
         this.submitter = submitter;
         this.storedKeys = new StoredKeys(submitter);
-        this.formerIds = formerIds;
     }
 
     /** Is {@link #runWithKey}, but the request id is null if the request has no key. */
@@ -81,28 +68,30 @@ final class IdempotencyKeys {
      */
     CompletableFuture<Response> runWithKey(
             Request request,
-            NamedInventory inventory,
+            NamedInventory baseInventory,
             Supplier<List<DepartureId>> saleDepartures,
             List<? extends Command.DepartureCommand> items,
             KeyedCall command) {
-        String key = findKey(request);
+        IdempotencyKey key = findKey(request);
         if (key == null) {
             throw new ProblemException(ProblemType.IDEMPOTENCY_KEY_MISSING);
         }
+        NamedInventory inventory = items.isEmpty() ? baseInventory : baseInventory.withEnclosingList(items);
         String token = request.caller().token();
-        if (hasFormerTokens && token.isEmpty() && !RANDOM_UUID.matcher(key).matches()) {
+        if (hasFormerTokens && token.isEmpty() && !key.isRandomUuid()) {
             throw new IllegalArgumentException(
                     "this cluster was restored with --no-tls, so an %s that is not a random UUID must name its application: send 'Authorization: Bearer' with the former token, or with 'v2.NAME.'"
-                            .formatted(HEADER));
+                            .formatted(Request.IDEMPOTENCY_KEY_HEADER));
         }
         String scope = getScope(token, key);
-        String canonicalKey = ANY_UUID.matcher(key).matches() ? key.toLowerCase(Locale.ROOT) : key;
+        String canonicalKey = key.getCanonicalSpelling();
         UUID requestId = computeRequestId(scope, canonicalKey);
         Supplier<CompletableFuture<Response>> currentCall = () -> command.run(inventory, requestId);
         Supplier<CompletableFuture<Response>> call = currentCall;
         if (!scope.isEmpty() && (hasFormerTokens || TokenFormat.followsPlainCluster(token))) {
-            // Keys had no scope before TLS, and may then have been hashed in either case.
-            for (String formerKey : new LinkedHashSet<>(List.of(canonicalKey, key))) {
+            // Keys had no scope before TLS, and may then have been hashed in any spelling.
+            for (String formerKey : Stream.concat(Stream.of(canonicalKey), key.listFormerSpellings().stream())
+                    .toList()) {
                 Supplier<CompletableFuture<Response>> laterCall = call;
                 UUID formerId = computeRequestId("", formerKey);
                 // The record may be another application's, so one in the caller's own scope takes precedence.
@@ -115,10 +104,9 @@ final class IdempotencyKeys {
                         laterCall);
             }
         }
-        if (!canonicalKey.equals(key)) {
-            // Commit 8a3e90a and earlier releases hashed a UUID in the case in which it was sent.
+        for (String formerKey : key.listFormerSpellings()) {
             Supplier<CompletableFuture<Response>> canonicalCall = call;
-            UUID formerId = computeRequestId(scope, key);
+            UUID formerId = computeRequestId(scope, formerKey);
             call = () -> runIfRecorded(
                     formerId,
                     inventory,
@@ -127,12 +115,10 @@ final class IdempotencyKeys {
                     response -> response,
                     () -> runIfUsed(formerId, saleDepartures, () -> command.run(inventory, formerId), canonicalCall));
         }
-        Supplier<CompletableFuture<Response>> completeCall = call;
-        return runExclusively(
-                requestId, () -> formerIds.runWithFormerId(requestId, computeRequestId(scope, key), completeCall));
+        return runExclusively(requestId, call);
     }
 
-    /** Fails if another request with several commands has used {@code requestId}. */
+    /** Fails if another list has used {@code requestId}. A first item stored before format version 7 does not show that. */
     CompletableFuture<?> bindItems(@Nullable UUID requestId, List<? extends Command<?>> commands) {
         UUID listId = deriveItemId(requestId, -1);
         return listId == null ? CompletableFuture.completedFuture(true) : storedKeys.reserveId(listId, commands);
@@ -184,22 +170,9 @@ final class IdempotencyKeys {
                 .thenCompose(isUsed -> isUsed ? call.get() : otherwise.get());
     }
 
-    private static @Nullable String findKey(Request request) {
-        List<String> values = request.headers().getAll(HEADER);
-        if (values.isEmpty()) {
-            return null;
-        }
-        String value = values.getFirst();
-        boolean isQuoted = value.length() >= 2 && value.startsWith("\"") && value.endsWith("\"");
-        String key = isQuoted ? value.substring(1, value.length() - 1) : value;
-        if (values.size() > 1
-                || key.isEmpty()
-                || key.length() > MAX_KEY_LENGTH
-                || !key.chars().allMatch(c -> c >= ' ' && c <= '~')) {
-            throw new IllegalArgumentException(
-                    "expected one %s of 1..%d printable ASCII characters".formatted(HEADER, MAX_KEY_LENGTH));
-        }
-        return key;
+    private static @Nullable IdempotencyKey findKey(Request request) {
+        List<String> values = request.headers().getAll(Request.IDEMPOTENCY_KEY_HEADER);
+        return values.isEmpty() ? null : IdempotencyKey.parseHeader(values);
     }
 
     private static UUID computeRequestId(String scope, String key) {
@@ -231,11 +204,8 @@ final class IdempotencyKeys {
      * A key such as "order-1" belongs to its token's name, so applications cannot collide and a retry survives a
      * rotation. A random UUID needs no scope. Tokens of 0.1.x keep their request ids across an upgrade.
      */
-    private static String getScope(String token, String key) {
-        return token.startsWith(TokenFormat.TOKEN_PREFIX)
-                        && RANDOM_UUID.matcher(key).matches()
-                ? ""
-                : TokenFormat.getTokenOwner(token);
+    private static String getScope(String token, IdempotencyKey key) {
+        return token.startsWith(TokenFormat.TOKEN_PREFIX) && key.isRandomUuid() ? "" : TokenFormat.getTokenOwner(token);
     }
 
     private static byte[] computeHash(String text) {

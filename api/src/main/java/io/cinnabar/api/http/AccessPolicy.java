@@ -56,7 +56,8 @@ final class AccessPolicy {
         if (!loopbackHosts.contains(host.toLowerCase(Locale.ROOT))) {
             throw new ProblemException(
                     ProblemType.CROSS_ORIGIN_REQUEST,
-                    "without TLS, host=%s must be in %s".formatted(host, loopbackHosts));
+                    "without TLS, host=%s must be in %s; a proxy must forward the Host header"
+                            .formatted(host, loopbackHosts));
         }
         String origin = headers.get(HttpHeaderNames.ORIGIN);
         if (origin != null && !origin.equalsIgnoreCase("http://" + authority)) {

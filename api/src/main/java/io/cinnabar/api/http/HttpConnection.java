@@ -1,23 +1,25 @@
 package io.cinnabar.api.http;
 
 import io.cinnabar.client.transport.Transport;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
-    private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
-    private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
     /** The request in progress. */
     private static final class Exchange {
@@ -48,6 +48,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean isRefused;
 
         boolean isReceived;
+        boolean isKeptAlive;
         boolean isResponseSent;
 
         Exchange(HttpRequest head) {
@@ -150,9 +151,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                     "reached maxConnectionCount=" + server.settings().maxConnectionCount());
         }
         HttpRequest head = current.head;
+        RequestTargets.convertToOriginForm(head);
         Router.Match match = server.router().findRoute(head.method().name(), head.uri());
         current.match = match;
         server.accessPolicy().authorize(match.route(), head.headers());
+        match.route().checkPreconditionFields(head.headers());
         body.begin(HttpUtil.getContentLength(head, 0L), match.route().maxBodyBytes());
         if (HttpUtil.is100ContinueExpected(head)) {
             context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -210,28 +213,71 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** {@code response} is a result of {@link #reserveMemory}. */
     private void respond(ChannelHandlerContext context, Exchange current, Response response) {
-        boolean wasExecuted = isExecuting;
         isExecuting = false;
         body.release();
-        setTimeout(server.settings().transferTimeout());
         server.listener().onResponse(current.match == null ? null : current.match.route(), response.status());
-        boolean isKeptAlive = !current.isRefused && !server.isClosing().get() && HttpUtil.isKeepAlive(current.head);
-        context.writeAndFlush(encodeResponse(current.head, response, isKeptAlive))
-                .addListener(written -> {
-                    server.responseBudget().release(response.body().length);
-                    current.isResponseSent = true;
-                    if (wasExecuted) {
-                        server.unsentResponseCount().decrementAndGet();
-                    }
-                    if (isKeptAlive && written.isSuccess()) {
-                        exchange = null;
-                        setTimeout(server.settings().idleTimeout());
-                        decoder.resume(context);
-                    } else {
-                        closeIfFinished(context, current);
-                    }
-                });
+        current.isKeptAlive = !current.isRefused
+                && !server.isClosing().get()
+                && ResponseHeads.permitsKeepAlive(current.head, response);
+        HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
+        boolean isHead = current.head.method().equals(HttpMethod.HEAD);
+        if (isHead || response.nextPart() == null) {
+            FullHttpResponse message = new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1,
+                    status,
+                    isHead ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body()));
+            ResponseHeads.addFields(message.headers(), current.head, response, current.isKeptAlive);
+            writePart(context, current, response, message);
+        } else {
+            HttpResponse message = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
+            ResponseHeads.addFields(message.headers(), current.head, response, current.isKeptAlive);
+            context.write(message);
+            writePart(context, current, response, encodePart(response));
+        }
         if (current.isRefused) {
+            closeIfFinished(context, current);
+        }
+    }
+
+    private static HttpContent encodePart(Response part) {
+        ByteBuf content = Unpooled.wrappedBuffer(part.body());
+        return part.nextPart() == null ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content);
+    }
+
+    /** The next part is produced only once the socket has accepted this one. */
+    private void writePart(ChannelHandlerContext context, Exchange current, Response part, HttpContent message) {
+        setTimeout(server.settings().transferTimeout());
+        context.writeAndFlush(message).addListener(written -> {
+            server.responseBudget().release(part.body().length);
+            if (!written.isSuccess() || message instanceof LastHttpContent) {
+                finishResponse(context, current, written.isSuccess());
+                return;
+            }
+            isExecuting = true;
+            Objects.requireNonNull(part.nextPart())
+                    .get()
+                    .whenComplete((next, failure) -> Transport.tryExecute(context.executor(), () -> {
+                        isExecuting = false;
+                        if (failure == null && server.responseBudget().tryReserve(next.body().length)) {
+                            writePart(context, current, next, encodePart(next));
+                        } else {
+                            LOGGER.debug("ended an incomplete HTTP response", failure);
+                            finishResponse(context, current, false);
+                        }
+                    }));
+        });
+    }
+
+    private void finishResponse(ChannelHandlerContext context, Exchange current, boolean isComplete) {
+        current.isResponseSent = true;
+        if (!current.isRefused) {
+            server.unsentResponseCount().decrementAndGet();
+        }
+        if (current.isKeptAlive && isComplete) {
+            exchange = null;
+            setTimeout(server.settings().idleTimeout());
+            decoder.resume(context);
+        } else {
             closeIfFinished(context, current);
         }
     }
@@ -262,23 +308,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         return response;
     }
 
-    private static FullHttpResponse encodeResponse(HttpRequest head, Response response, boolean isKeptAlive) {
-        FullHttpResponse message = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()),
-                head.method().equals(HttpMethod.HEAD)
-                        ? Unpooled.EMPTY_BUFFER
-                        : Unpooled.wrappedBuffer(response.body()));
-        message.headers()
-                .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                .addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
-                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
-        response.headers().forEach(message.headers()::add);
-        HttpUtil.setKeepAlive(message.headers(), head.protocolVersion(), isKeptAlive);
-        return message;
-    }
-
     private static Response describeFailure(Exchange current, Throwable failure) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         ProblemException problem = switch (cause) {
@@ -297,8 +326,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (problem.precedesLookup() && current.head.headers().contains(Request.IDEMPOTENCY_KEY_HEADER)) {
             problem = problem.withUnknownOutcome();
         }
-        String uri = current.head.uri();
-        return problem.toResponse(uri.indexOf('?') < 0 ? uri : uri.substring(0, uri.indexOf('?')));
+        return problem.toResponse(RequestTargets.encodePath(current.head.uri()));
     }
 
     private void setTimeout(Duration timeout) {

@@ -151,7 +151,7 @@ public final class HttpServer implements AutoCloseable {
             return;
         }
         channel.config().setRecvByteBufAllocator(RECEIVE_BUFFERS);
-        security.secureClientChannel(channel);
+        security.secureHttpChannel(channel);
         PausableRequestDecoder decoder = new PausableRequestDecoder();
         channel.pipeline()
                 .addLast(decoder, new HttpResponseEncoder(), new HttpConnection(context, decoder, excessCount > 0));

@@ -22,6 +22,9 @@ public record HttpSettings(
     /** The results of reads that are queued for one thread of each kind take about a tenth of this. */
     private static final long HEAP_BYTES_PER_THREAD = 240L * 1024 * 1024;
 
+    /** Exceeds the 60 s for which nginx keeps an idle connection, so that it never reuses one that is being closed. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(75);
+
     public static final HttpSettings DEFAULT = createForMachine(
             Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
 
@@ -31,7 +34,7 @@ public record HttpSettings(
                 16 * 1024,
                 Math.min(32L * 1024 * 1024, maxHeapBytes / 16),
                 maxHeapBytes / 16,
-                Duration.ofSeconds(60),
+                IDLE_TIMEOUT,
                 Duration.ofSeconds(10));
     }
 }

@@ -81,6 +81,7 @@ public record Problem(
         return switch (cause) {
             case DEPARTURE_NOT_FOUND, BOOKING_NOT_FOUND -> 404;
             case HOLD_EXPIRED, BOOKING_ENDED -> 410;
+            case PRECONDITION_FAILED -> 412;
             case STOP_NOT_FOUND,
                     PICKUP_NOT_ALLOWED,
                     DROP_OFF_NOT_ALLOWED,

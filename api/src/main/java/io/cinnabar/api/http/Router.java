@@ -25,6 +25,12 @@ final class Router {
             return true;
         }
 
+        /** The health checks of HAProxy use OPTIONS by default, and need the status of GET. */
+        boolean acceptsMethod(String method) {
+            boolean isLikeGet = method.equals("HEAD") || (method.equals("OPTIONS") && route.role() == null);
+            return route.method().equals(isLikeGet ? "GET" : method);
+        }
+
         boolean isParameter(int index) {
             return segments[index].startsWith("{");
         }
@@ -51,9 +57,8 @@ final class Router {
         }
         QueryStringDecoder target = new QueryStringDecoder(text, StandardCharsets.UTF_8, true, 16, true);
         String[] segments = target.rawPath().split("/", -1);
-        String routeMethod = method.equals("HEAD") ? "GET" : method;
         for (Template template : templates) {
-            if (template.matches(segments) && template.route().method().equals(routeMethod)) {
+            if (template.matches(segments) && template.acceptsMethod(method)) {
                 checkQueryParameters(template.route(), target.parameters());
                 return new Match(template.route(), decodePathParameters(template, segments), target.parameters());
             }

@@ -165,7 +165,10 @@ paths:
         - {name: last_date, in: query, schema: {$ref: '#/components/schemas/Date'}}
         - {name: train, in: query, schema: {$ref: '#/components/schemas/Label'}}
         - {name: cursor, in: query, schema: {type: string}, description: The `next_cursor` of the previous page.}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - name: limit
+          in: query
+          description: '`all` streams the whole list at one log position, and takes no cursor. After a failure the body is not valid JSON.'
+          schema: {oneOf: [{type: integer, minimum: 1, maximum: 1000}, {const: all}], default: 100}
       responses:
         '200':
           description: One page.
@@ -194,10 +197,16 @@ paths:
       operationId: getDeparture
       summary: Read a departure's stops and coaches
       security: [{token: [read]}]
+      parameters:
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       responses:
         '200':
-          description: The departure.
+          description: The departure, which `PUT` accepts unchanged.
+          headers:
+            ETag: {schema: {type: string}, description: 'Changes with the definition, sales status, delay and blocked seats.'}
           content: {application/json: {schema: {$ref: '#/components/schemas/Departure'}}}
+        '304': {description: The departure has a tag of `If-None-Match`.}
         default: {$ref: '#/components/responses/Problem'}
     put:
       operationId: loadDeparture
@@ -206,6 +215,8 @@ paths:
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Definition'}}}
@@ -223,6 +234,8 @@ paths:
           description: Until the train has arrived, this must be the number of its purchased bookings, if it has any. `bookings-not-confirmed` reports that number.
           schema: {type: integer, minimum: 0, default: 0}
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       responses:
         '200': {$ref: '#/components/responses/Change'}
         default: {$ref: '#/components/responses/Problem'}
@@ -298,6 +311,8 @@ paths:
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/SalesRequest'}}}
@@ -314,6 +329,8 @@ paths:
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/DelayRequest'}}}
@@ -330,6 +347,8 @@ paths:
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/SeatsRequest'}}}
@@ -346,6 +365,8 @@ paths:
       security: [{token: [admin]}]
       parameters:
         - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/SeatsRequest'}}}
@@ -477,6 +498,8 @@ components:
       in: header
       description: Makes a retry return the first result.
       schema: {type: string, minLength: 1, maxLength: 257}
+    IfMatch: {name: If-Match, in: header, schema: {type: string}, description: 'The departure must have one of these ETags, or for `*`, exist.'}
+    IfNoneMatch: {name: If-None-Match, in: header, schema: {type: string}, description: 'The departure must have none of these ETags, or for `*`, not exist.'}
     Reference: {name: reference, in: path, required: true, schema: {type: string}, description: From a receipt.}
     BookingId: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/BookingId'}}
     Train: {name: train, in: path, required: true, schema: {$ref: '#/components/schemas/Label'}}
@@ -663,6 +686,7 @@ components:
         date: {$ref: '#/components/schemas/Date'}
         stops: {type: array, minItems: 2, maxItems: 128, items: {$ref: '#/components/schemas/Stop'}}
         coaches: {type: array, minItems: 1, maxItems: 32, items: {$ref: '#/components/schemas/Coach'}}
+        sales_open: {type: boolean, description: 'Must be the current value, or true for a new departure.'}
         sales_close_time: {$ref: '#/components/schemas/Time'}
         retire_time: {$ref: '#/components/schemas/Time'}
     Stop:
@@ -703,6 +727,7 @@ components:
       additionalProperties: false
       required: [departures]
       properties:
+        log_index: {type: integer, description: 'With `limit=all`, the log entry after which the list was read.'}
         departures: {type: array, items: {$ref: '#/components/schemas/DepartureSummary'}}
         next_cursor: {type: string, description: Absent on the last page.}
     DepartureSummary:
@@ -1070,6 +1095,10 @@ components:
           description: "409: sales must be closed before the departure is retired"
         - const: urn:cinnabar:problem:departure-changed
           description: "409: the departure has changed since it was listed"
+        - const: urn:cinnabar:problem:precondition-failed
+          description: "412: the departure has changed since it was read, or does not satisfy the precondition"
+        - const: urn:cinnabar:problem:sales-open-mismatch
+          description: "409: sales_open differs from the departure's; a definition does not open or close sales"
         - const: urn:cinnabar:problem:concurrent-import
           description: "409: another import has changed departures since this one compared them"
         - const: urn:cinnabar:problem:bookings-not-confirmed

@@ -16,26 +16,17 @@ import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SynchronousEngine;
-import io.cinnabar.engine.deduplication.StoredResult;
-import io.cinnabar.engine.partition.Partition;
-import io.cinnabar.engine.partition.Segment;
-import io.cinnabar.inventory.AcceptanceMarkers;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.ResultCode;
-import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
-import io.cinnabar.protocol.inventory.LineRequest;
-import io.cinnabar.protocol.inventory.Query;
-import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.protocol.wire.Role;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -44,7 +35,6 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -56,7 +46,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Late retries under a key whose request id has changed, on an inventory with a controlled log time. */
 class KeyScopeTests implements OperationSubmitter {
@@ -73,8 +62,7 @@ class KeyScopeTests implements OperationSubmitter {
 
     private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
     private final NamedInventory inventory = new NamedInventory(this, NamedInventory.DEFAULT_CACHE_CAPACITY);
-    private final IdempotencyKeys keys = new IdempotencyKeys(this, new FormerRequestIds(), false);
-    private final List<byte[]> envelopes = new ArrayList<>();
+    private final IdempotencyKeys keys = new IdempotencyKeys(this, false);
     private long logTime = 1_800_000_000_000L;
 
     @BeforeEach
@@ -97,9 +85,12 @@ class KeyScopeTests implements OperationSubmitter {
 
     @Test
     void theResultOfAnotherRequestHidesNeitherABookingIdNorAUsedId() {
+        // Later versions refuse a second request under one key on a departure.
+        engine.setFormatVersion(FormatVersion.V6);
         buySeats("", KEY, 1);
         advanceDays(32);
         closeSales("", KEY);
+        engine.setFormatVersion(FormatVersion.CURRENT);
         execute(OPENING, null);
         advanceDays(32);
         assertThatThrownBy(() -> buySeats("", KEY, 2)).hasMessageEndingWith("duplicate-booking");
@@ -144,11 +135,61 @@ class KeyScopeTests implements OperationSubmitter {
     }
 
     @Test
-    @ExpectedToFail("once its fingerprint is gone, a sale from before TLS cannot be told from another under its key")
     void anotherApplicationCanSellUnderAKeyWhoseResultIsGone() {
         buySeats("", KEY, 1);
         advanceDays(32);
-        buySeats(SECOND_TOKEN, KEY, 2);
+
+        NamedReceipt second = buySeats(SECOND_TOKEN, KEY, 2);
+
+        assertThat(second.addedLines().getFirst().seats()).hasSize(2);
+        assertThat(buySeats(SECOND_TOKEN, KEY, 2)).isEqualTo(second);
+        assertThatThrownBy(() -> buySeats(FIRST_TOKEN, KEY, 1)).hasMessageEndingWith("duplicate-booking");
+    }
+
+    @Test
+    void theRecordOfAnotherRequestDoesNotHideASaleWithoutARecord() {
+        engine.setFormatVersion(FormatVersion.V6);
+        buySeats("", KEY, 1);
+        engine.setFormatVersion(FormatVersion.CURRENT);
+        advanceDays(32);
+        closeSales("", KEY);
+        execute(OPENING, null);
+
+        assertThatThrownBy(() -> buySeats(FIRST_TOKEN, KEY, 1)).hasMessageEndingWith("duplicate-booking");
+    }
+
+    @Test
+    void aQuotedKeyIsUnescaped() {
+        NamedReceipt receipt = buySeats("", "shop\\7", 1);
+
+        assertThat(buySeats("", "\"shop\\\\7\"", 1)).isEqualTo(receipt);
+        assertThat(buySeats("", "\"shop\\7\"", 1)).isEqualTo(receipt);
+        assertThat(buySeats("", "\"a\\\"b\"", 1)).isEqualTo(buySeats("", "a\"b", 1));
+    }
+
+    @Test
+    void aKeyDiffersFromTheKeyThatItsEscapedTextSpells() {
+        NamedReceipt twoBackslashes = buySeats("", "shop\\\\7", 1);
+
+        assertThat(buySeats("", "\"shop\\\\7\"", 1).id()).isNotEqualTo(twoBackslashes.id());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shop\\7", "shop\\\\7"})
+    void aQuotedKeyFindsTheSaleUnderAFormerSpelling(String formerSpelling) throws Exception {
+        engine.setFormatVersion(FormatVersion.V6);
+        NamedReceipt receipt = inventory
+                .buy(createLines(DEPARTURE, 1), DETAILS, hashAsSent(formerSpelling))
+                .join()
+                .requireValue();
+        engine.setFormatVersion(FormatVersion.CURRENT);
+        List<String> tokens = List.of("", FIRST_TOKEN);
+
+        assertThat(tokens).map(token -> buySeats(token, "\"shop\\\\7\"", 1)).containsOnly(receipt);
+        advanceDays(32);
+        for (String token : tokens) {
+            assertThatThrownBy(() -> buySeats(token, "\"shop\\\\7\"", 1)).hasMessageEndingWith("duplicate-booking");
+        }
     }
 
     @ParameterizedTest
@@ -195,146 +236,11 @@ class KeyScopeTests implements OperationSubmitter {
         runWithKey(FIRST_TOKEN, "unused", items, (target, id) -> target.operate(items.getFirst(), id));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {KEY, RANDOM_UUID_KEY, TIME_UUID_KEY})
-    void aCancelledSaleOfTheFirstReleasesGetsItsReceipt(String key) throws Exception {
-        Receipt receipt = storeCancelledSale(key);
-
-        NamedReceipt retried = buySeats(FIRST_TOKEN, key, 1);
-        assertThat(retried.reference()).isEqualTo(receipt.reference().toString());
-        advanceDays(29);
-        assertThat(buySeats(FIRST_TOKEN, key, 1)).isEqualTo(retried);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {KEY, RANDOM_UUID_KEY, TIME_UUID_KEY})
-    void anIncompleteExchangeOfTheFirstReleasesGetsItsReceipt(String key) throws Exception {
-        BookingReference reference =
-                BookingReference.parse(buySeats("", "sale", 1).reference());
-        UUID id = hashAsSent(key);
-        int hash = submit(new Query.GetDeparture(DEPARTURE), null)
-                .join()
-                .getValue()
-                .definitionHash();
-        engine.setFormatVersion(FormatVersion.V2);
-        execute(
-                new Command.Exchange(
-                        reference,
-                        1,
-                        Command.ALL_LINES,
-                        List.of(new LineRequest.BestAvailable(DEPARTURE, 0, 1, 0, 1, hash)),
-                        DETAILS),
-                new UUID(
-                        id.getMostSignificantBits() ^ Hashes.hashId(Hashes.hashId(1, hash), 0),
-                        id.getLeastSignificantBits()));
-        engine.setFormatVersion(FormatVersion.CURRENT);
-
-        List<NamedLineRequest> lines =
-                List.of(new NamedLineRequest("1", DEPARTURE.getServiceDate(), null, null, null, null, null));
-        NamedReceipt retried = runWithKey(
-                FIRST_TOKEN,
-                key,
-                List.of(),
-                (target, requestId) -> target.exchange(reference, 1, Command.ALL_LINES, lines, DETAILS, requestId));
-        assertThat(retried.version()).isEqualTo(2);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {KEY, RANDOM_UUID_KEY, TIME_UUID_KEY})
-    void anIncompleteExchangeOfTheFirstReleasesGetsItsRejection(String key) throws Exception {
-        BookingReference reference =
-                BookingReference.parse(buySeats("", "sale", 2).reference());
-        storeRejectedExchange(key, reference, DEPARTURE);
-
-        List<NamedLineRequest> lines =
-                List.of(new NamedLineRequest("1", DEPARTURE.getServiceDate(), null, null, null, null, null));
-        BiFunction<NamedInventory, UUID, CompletableFuture<NamedResult<NamedReceipt>>> exchange =
-                (target, requestId) -> target.exchange(reference, 1, Command.ALL_LINES, lines, DETAILS, requestId);
-        for (int dayCount : new int[] {29, 0}) {
-            assertThatThrownBy(() -> runWithKey(FIRST_TOKEN, key, List.of(), exchange))
-                    .hasMessageEndingWith("sales-closed");
-            advanceDays(dayCount);
-        }
-        NamedReceipt receipt = runWithKey(FIRST_TOKEN, "order-2", List.of(), exchange);
-        assertThat(receipt.addedLines().getFirst().seats()).hasSize(2);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"", FIRST_TOKEN})
-    void aRejectionOfTheFirstReleasesPrecedesAnUnknownCompletedStop(String token) throws Exception {
-        execute(
-                new Command.LoadDeparture(new DepartureDefinition(
-                        OTHER_DEPARTURE,
-                        List.of(new Stop("C", "Chur"), new Stop("B", "Bern"), new Stop("D", "Davos")),
-                        createLoad(OTHER_DEPARTURE, "1").definition().coaches(),
-                        null,
-                        null)),
-                null);
-        NamedLineRequest bookedLine =
-                new NamedLineRequest("2", DEPARTURE.getServiceDate(), "C", "B", null, "second", 1);
-        BookingReference reference =
-                BookingReference.parse(buyLines("", "sale", List.of(bookedLine)).reference());
-        storeRejectedExchange(KEY, reference, DEPARTURE);
-
-        List<NamedLineRequest> lines =
-                List.of(new NamedLineRequest("1", DEPARTURE.getServiceDate(), null, null, null, null, null));
-        BiFunction<NamedInventory, UUID, CompletableFuture<NamedResult<NamedReceipt>>> exchange =
-                (target, requestId) -> target.exchange(reference, 1, Command.ALL_LINES, lines, DETAILS, requestId);
-        for (int dayCount : new int[] {29, 0}) {
-            assertThatThrownBy(() -> runWithKey(token, KEY, List.of(), exchange))
-                    .hasMessageEndingWith("sales-closed");
-            assertThatThrownBy(() -> runWithKey(token, "order-2", List.of(), exchange))
-                    .hasMessageContaining("stop-not-found");
-            advanceDays(dayCount);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {KEY, RANDOM_UUID_KEY, TIME_UUID_KEY})
-    void aSaleOfTheFirstReleasesIsRetriedWithoutItsDetails(String key) throws Exception {
-        storeCancelledSale(key);
-        envelopes.clear();
-        buySeats(FIRST_TOKEN, key, 1);
-        assertThat(envelopes)
-                .isNotEmpty()
-                .noneSatisfy(envelope -> assertThat(envelope).endsWith(DETAILS));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {KEY, RANDOM_UUID_KEY, TIME_UUID_KEY})
-    void aCancelledSaleOfTheFirstReleasesIsRefusedAfterItsDefinitionWasReplaced(String key) throws Exception {
-        storeCancelledSale(key);
-        long segmentKey = DEPARTURE.getSegmentKey();
-        Segment shared = engine.getState().getSharedSegment(Partition.getNumber(segmentKey));
-        shared.getImage().setWritable(true);
-        StoredResult accepted = new StoredResult(
-                segmentKey, 0, hashAsSent(key).getLeastSignificantBits(), 0, logTime, false, new byte[] {1});
-        new AcceptanceMarkers().markIfAccepted(shared, accepted, logTime);
-        execute(createLoad(DEPARTURE, "1"), null);
-
-        assertThatThrownBy(() -> buySeats(FIRST_TOKEN, key, 1)).hasMessageEndingWith("idempotency-key-reused");
-        buySeats(FIRST_TOKEN, "order-2", 1);
-    }
-
-    @Test
-    void aClosingOfTheFirstReleasesGetsItsResultAndThenAUsedId() throws Exception {
-        engine.setFormatVersion(FormatVersion.V2);
-        execute(CLOSING, hashAsSent(KEY));
-        engine.setFormatVersion(FormatVersion.CURRENT);
-        execute(OPENING, null);
-
-        assertThat(closeSales(FIRST_TOKEN, KEY)).isEqualTo(Change.UPDATED);
-        advanceDays(32);
-        assertThatThrownBy(() -> closeSales(FIRST_TOKEN, KEY)).hasMessageEndingWith("idempotency-key-reused");
-        assertThat(execute(OPENING, null)).isEqualTo(Change.UNCHANGED);
-    }
-
     @Override
     public <R> CompletableFuture<R> submit(Operation<R> operation, UUID requestId) {
         UUID id = requestId == null ? UUID.randomUUID() : requestId;
         ByteWriter envelope = new ByteWriter();
         operation.encode(envelope, id.getMostSignificantBits(), id.getLeastSignificantBits(), logTime + 600_000);
-        envelopes.add(envelope.finish());
         ByteWriter result = new ByteWriter();
         if (operation.isCommand()) {
             engine.executeCommand(envelope.finish(), 0, logTime, result);
@@ -355,50 +261,6 @@ class KeyScopeTests implements OperationSubmitter {
     @Override
     public Throwable markOutcomeUnknown(Throwable failure) {
         return failure instanceof ProblemException problem ? problem.withUnknownOutcome() : failure;
-    }
-
-    private Receipt storeCancelledSale(String key) throws Exception {
-        UUID id = hashAsSent(key);
-        int hash = submit(new Query.GetDeparture(DEPARTURE), null)
-                .join()
-                .getValue()
-                .definitionHash();
-        engine.setFormatVersion(FormatVersion.V2);
-        Receipt receipt = execute(
-                new Command.Buy(
-                        BookingId.from(id),
-                        List.of(new LineRequest.BestAvailable(DEPARTURE, 0, 1, 0, 1, hash)),
-                        DETAILS),
-                new UUID(
-                        id.getMostSignificantBits() ^ Hashes.hashId(Hashes.hashId(1, hash), 0),
-                        id.getLeastSignificantBits()));
-        execute(new Command.Cancel(receipt.reference()), null);
-        engine.setFormatVersion(FormatVersion.CURRENT);
-        return receipt;
-    }
-
-    /** Stores what release 0.1 did for an exchange to the whole of {@code departure} while its sales were closed. */
-    private void storeRejectedExchange(String key, BookingReference reference, DepartureId departure) throws Exception {
-        UUID id = hashAsSent(key);
-        int hash = submit(new Query.GetDeparture(departure), null)
-                .join()
-                .getValue()
-                .definitionHash();
-        execute(new Command.SetSalesOpen(departure, false), null);
-        engine.setFormatVersion(FormatVersion.V2);
-        submit(
-                        new Command.Exchange(
-                                reference,
-                                1,
-                                Command.ALL_LINES,
-                                List.of(new LineRequest.BestAvailable(departure, 0, 1, 0, 1, hash)),
-                                DETAILS),
-                        new UUID(
-                                id.getMostSignificantBits() ^ Hashes.hashId(Hashes.hashId(1, hash), 0),
-                                id.getLeastSignificantBits()))
-                .join();
-        engine.setFormatVersion(FormatVersion.CURRENT);
-        execute(new Command.SetSalesOpen(departure, true), null);
     }
 
     private NamedReceipt buySeats(String token, String key, int seatCount) {

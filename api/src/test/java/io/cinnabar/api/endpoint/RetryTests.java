@@ -42,7 +42,7 @@ class RetryTests {
 
     @Test
     void aKeyIsRefusedOnlyWhileItsRequestIsInProgress() {
-        IdempotencyKeys keys = new IdempotencyKeys(submitter::submit, new FormerRequestIds(), false);
+        IdempotencyKeys keys = new IdempotencyKeys(submitter::submit, false);
         UUID requestId = UUID.randomUUID();
         CompletableFuture<Response> first = new CompletableFuture<>();
         keys.runExclusively(requestId, () -> first);

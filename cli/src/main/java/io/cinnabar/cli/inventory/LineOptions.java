@@ -24,15 +24,13 @@ final class LineOptions {
     @Option(
             names = "--from",
             paramLabel = "STOP",
-            description =
-                    "A stop's code or name. Default: the first stop; in an exchange of part of a route, the same stop.")
+            description = "A stop's code or name. Default: the first stop; in an exchange, that of the replaced line.")
     List<String> fromStops;
 
     @Option(
             names = "--to",
             paramLabel = "STOP",
-            description =
-                    "A stop's code or name. Default: the last stop; in an exchange of part of a route, the same stop.")
+            description = "A stop's code or name. Default: the last stop; in an exchange, that of the replaced line.")
     List<String> toStops;
 
     @Option(

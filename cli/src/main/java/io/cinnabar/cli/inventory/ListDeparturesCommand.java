@@ -47,8 +47,7 @@ public final class ListDeparturesCommand extends ClientCommand {
         DepartureFilter filter = createFilter();
         DepartureLister lister = new DepartureLister(OperationSubmitter.forClient(getClient(), Duration.ZERO));
         Table table = new Table("DEPARTURE", "SALES", "BOOKINGS", "LOADED BY", "DELAY");
-        for (DepartureSummary summary :
-                lister.listAll(filter).thenCompose(lister::rereadRows).join()) {
+        for (DepartureSummary summary : lister.listAll(filter).join()) {
             printValue(NamedDepartureSummary.from(summary), (_, _) -> addRow(table, summary));
         }
         if (!isJson) {

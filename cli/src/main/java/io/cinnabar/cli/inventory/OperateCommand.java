@@ -7,6 +7,7 @@ import io.cinnabar.client.named.NamedSeat;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Precondition;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,30 @@ public abstract class OperateCommand extends InventoryCommand.Write {
             converter = Converters.ToDeparture.class,
             description = "The departure.")
     DepartureId departure;
+
+    @CommandLine.Option(
+            names = "--if-match",
+            paramLabel = "ETAG",
+            converter = ToPrecondition.class,
+            description =
+                    "Rejects the command unless the departure still has the tag that `cinnabar departure` showed.")
+    Precondition precondition = Precondition.NONE;
+
+    static final class ToPrecondition implements CommandLine.ITypeConverter<Precondition> {
+        @Override
+        public Precondition convert(String etag) {
+            if (Precondition.Tags.parse(List.of(etag)).values().isEmpty()) {
+                throw new CommandLine.TypeConversionException(
+                        "expected 16 lower-case hexadecimal digits, without quotes");
+            }
+            return Precondition.requireTag(etag);
+        }
+    }
+
+    final CompletableFuture<NamedResult<Change>> submitCommand(
+            NamedInventory inventory, Command.DepartureCommand command) {
+        return inventory.operate(precondition.applyTo(command), getRequestId());
+    }
 
     abstract CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory);
 
@@ -47,7 +72,7 @@ public abstract class OperateCommand extends InventoryCommand.Write {
     public static final class OpenSales extends OperateCommand {
         @Override
         CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
-            return inventory.operate(new Command.SetSalesOpen(departure, true), getRequestId());
+            return submitCommand(inventory, new Command.SetSalesOpen(departure, true));
         }
     }
 
@@ -56,7 +81,7 @@ public abstract class OperateCommand extends InventoryCommand.Write {
     public static final class CloseSales extends OperateCommand {
         @Override
         CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
-            return inventory.operate(new Command.SetSalesOpen(departure, false), getRequestId());
+            return submitCommand(inventory, new Command.SetSalesOpen(departure, false));
         }
     }
 
@@ -71,7 +96,7 @@ public abstract class OperateCommand extends InventoryCommand.Write {
 
         @Override
         CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
-            return inventory.operate(new Command.SetDelay(departure, delayMinutes), getRequestId());
+            return submitCommand(inventory, new Command.SetDelay(departure, delayMinutes));
         }
     }
 
@@ -89,7 +114,7 @@ public abstract class OperateCommand extends InventoryCommand.Write {
 
         @Override
         CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
-            return inventory.operate(new Command.RetireDeparture(departure, confirmedBookingCount), getRequestId());
+            return submitCommand(inventory, new Command.RetireDeparture(departure, confirmedBookingCount));
         }
     }
 
@@ -107,7 +132,7 @@ public abstract class OperateCommand extends InventoryCommand.Write {
 
         @Override
         CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
-            return inventory.setSeatsBlocked(departure, seats, true, getRequestId());
+            return inventory.setSeatsBlocked(departure, seats, true, precondition, getRequestId());
         }
     }
 
@@ -116,7 +141,7 @@ public abstract class OperateCommand extends InventoryCommand.Write {
     public static final class Unblock extends Block {
         @Override
         CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
-            return inventory.setSeatsBlocked(departure, seats, false, getRequestId());
+            return inventory.setSeatsBlocked(departure, seats, false, precondition, getRequestId());
         }
     }
 }

@@ -100,12 +100,13 @@ final class TextFormat {
 
     static void printDeparture(NamedDeparture departure, PrintWriter out) {
         out.printf(
-                "%s@%s: sales are %s%s%s%n%n",
+                "%s@%s: sales are %s%s%s%nETag: %s%n%n",
                 departure.train(),
                 departure.date(),
                 departure.salesOpen() ? "open" : "closed",
                 departure.salesCloseTime() == null ? "" : "; scheduled close " + departure.salesCloseTime(),
-                departure.retireTime() == null ? "" : "; retires " + departure.retireTime());
+                departure.retireTime() == null ? "" : "; retires " + departure.retireTime(),
+                departure.etag());
         Table stops = new Table("STOP", "NAME", "ARRIVES", "DEPARTS", "PICKUP", "DROP-OFF");
         departure
                 .stops()

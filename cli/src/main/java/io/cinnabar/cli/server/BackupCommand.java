@@ -5,17 +5,17 @@ import io.cinnabar.backup.OnlineBackup;
 import io.cinnabar.cli.support.ClientCommand;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.cluster.ClusterConfiguration;
-import io.cinnabar.cluster.ReplicaAddress;
-import io.cinnabar.server.security.TlsMarker;
+import io.cinnabar.migration.ConvertingSalvage;
+import io.cinnabar.replica.storage.UnconvertedData;
+import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.ReadOnlyFileSystem;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
-import io.cinnabar.transport.security.FormerTokensMarker;
-import io.cinnabar.transport.security.SecurityFiles;
-import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -48,17 +48,13 @@ public final class BackupCommand extends ClientCommand {
             DataDirectory.verifyCluster(
                     replica.resolveDataDirectory(), DirectoryIdentity.of(cluster, replica.replicaId));
         }
-        boolean isUnauthenticated = !SecurityFiles.hasCredentials(replica.resolveSecurityDirectory())
-                && !FormerTokensMarker.isPresent(replica.resolveSecurityDirectory())
-                && !TlsMarker.isPresent(replica.resolveDataDirectory())
-                && cluster.addresses().stream().map(ReplicaAddress::host).allMatch(ServerSecurity::isLoopback);
         OnlineBackup backup = new OnlineBackup(
-                cluster.clusterId(), isUnauthenticated, replica.replicaId, replica.resolveDataDirectory());
+                cluster.clusterId(), replica.isUnauthenticated(), replica.replicaId, replica.resolveDataDirectory());
         BackupHeader header;
         try (ByteProgressBar progress = new ByteProgressBar("Backup")) {
             Duration checkpointTimeout = Objects.requireNonNullElse(timeout, Duration.ofMinutes(10));
             header = usesStoredCheckpoint
-                    ? backup.copyStoredCheckpoint(file, progress)
+                    ? copyStoredState(backup, progress)
                     : backup.copyNewCheckpoint(
                             new ClusterAdministrator(getClient(), checkpointTimeout), file, progress);
         }
@@ -72,5 +68,20 @@ public final class BackupCommand extends ClientCommand {
                             replica.replicaId, summary.logTime());
         }
         return ExitCode.OK;
+    }
+
+    private BackupHeader copyStoredState(OnlineBackup backup, ByteProgressBar progress) throws IOException {
+        if (!UnconvertedData.hasOldCheckpoint(new DiskFileSystem(backup.dataDirectory()))) {
+            return backup.copyStoredCheckpoint(file, progress);
+        }
+        try (ReadOnlyFileSystem files = ReadOnlyFileSystem.openLocked(backup.dataDirectory())) {
+            return ConvertingSalvage.runSalvage(List.of(files), file, salvage -> {
+                if (!salvage.listLosses().isEmpty()) {
+                    throw new IOException(
+                            "directory=%s is damaged: use `cinnabar salvage`".formatted(backup.dataDirectory()));
+                }
+                return salvage.writeBackup(backup.clusterId(), backup.isUnauthenticated(), file, progress);
+            });
+        }
     }
 }

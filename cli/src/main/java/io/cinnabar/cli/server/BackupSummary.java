@@ -1,7 +1,7 @@
 package io.cinnabar.cli.server;
 
 import io.cinnabar.backup.BackupHeader;
-import io.cinnabar.backup.BackupReader;
+import io.cinnabar.migration.ConvertingBackupReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ record BackupSummary(
     /** Checks every byte of {@code file}, with a progress bar. */
     static BackupSummary verifyFile(Path file) throws IOException {
         try (ByteProgressBar progress = new ByteProgressBar("Verify")) {
-            return new BackupSummary(BackupReader.verify(file, progress));
+            return new BackupSummary(ConvertingBackupReader.verify(file, progress));
         }
     }
 

@@ -4,6 +4,10 @@ import io.cinnabar.cli.support.UuidConverter;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.security.TlsMarker;
+import io.cinnabar.transport.security.FormerTokensMarker;
+import io.cinnabar.transport.security.SecurityFiles;
+import io.cinnabar.transport.security.ServerSecurity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -35,6 +39,14 @@ final class ReplicaOptions {
         }
         return new ClusterConfiguration(
                 clusterId, addresses.stream().map(ReplicaAddress::parse).toList());
+    }
+
+    /** Returns whether the cluster is known to have had neither TLS nor tokens. */
+    boolean isUnauthenticated() {
+        return !SecurityFiles.hasCredentials(resolveSecurityDirectory())
+                && !FormerTokensMarker.isPresent(resolveSecurityDirectory())
+                && !TlsMarker.isPresent(resolveDataDirectory())
+                && getCluster().addresses().stream().map(ReplicaAddress::host).allMatch(ServerSecurity::isLoopback);
     }
 
     Path resolveSecurityDirectory() {

@@ -1,7 +1,7 @@
 package io.cinnabar.cli.server;
 
-import io.cinnabar.backup.BackupReader;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.migration.ConvertingBackupReader;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.storage.file.FileSystem;
@@ -59,7 +59,7 @@ public final class RestoreCommand extends FormatCommand {
             CredentialIssuer.markRestoredReplica(directory, replicaId);
         }
         try (ByteProgressBar progress = new ByteProgressBar("Replica " + replicaId)) {
-            BackupReader.restore(file, dataDirectory, progress);
+            ConvertingBackupReader.restore(file, dataDirectory, progress);
         }
     }
 }

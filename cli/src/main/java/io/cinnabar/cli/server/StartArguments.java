@@ -38,6 +38,8 @@ public final class StartArguments {
             "state-memory-bytes",
             "purge-interval-minutes",
             "peer-proxy",
+            "runtime-directory",
+            "assume-rollback",
             "log-format",
             EXIT_WITH_PARENT);
 
@@ -125,6 +127,11 @@ public final class StartArguments {
             case "log-retention-bytes" -> command.logRetentionBytes = Long.parseLong(value);
             case "state-memory-bytes" -> command.stateMemoryBytes = Long.parseLong(value);
             case "purge-interval-minutes" -> command.purgeIntervalMinutes = Long.parseLong(value);
+            case "runtime-directory" -> command.runtimeDirectory = Path.of(value);
+            case "assume-rollback" -> {
+                requireUsual(value.equals("true") || value.equals("false"));
+                command.assumesRollback = Boolean.parseBoolean(value);
+            }
             case "log-format" -> command.logFormat = LogFormat.valueOf(constantName);
             case EXIT_WITH_PARENT -> {
                 requireUsual(value.equals("true"));

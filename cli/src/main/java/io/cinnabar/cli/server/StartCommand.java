@@ -12,13 +12,16 @@ import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.replica.maintenance.MaintenanceSettings;
 import io.cinnabar.server.Server;
+import io.cinnabar.server.config.RollbackSettings;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.runtime.JavaHeapPrefaulter;
 import io.cinnabar.server.runtime.ProcessOutput;
+import io.cinnabar.storage.file.RuntimeDirectory;
 import io.cinnabar.storage.log.LogSettings;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -82,6 +85,17 @@ public final class StartCommand implements Callable<Integer> {
             description = "Where to dial a peer, instead of at its own peer port.")
     Map<Integer, String> peerProxies = Map.of();
 
+    @Option(names = "--runtime-directory", description = "A tmpfs for the record that exposes a restored disk.")
+    Path runtimeDirectory = RuntimeDirectory.DEFAULT.path();
+
+    @Option(
+            names = "--assume-rollback",
+            arity = "1",
+            paramLabel = "true|false",
+            description =
+                    "Trust the disk only after catching up, or when every replica answers. For operators who restore volume snapshots.")
+    boolean assumesRollback;
+
     @Option(names = "--log-format", description = "One of ${COMPLETION-CANDIDATES}.")
     LogFormat logFormat = LogFormat.TEXT;
 
@@ -125,6 +139,7 @@ public final class StartCommand implements Callable<Integer> {
     private static void shutDownServer(@Nullable Server server) {
         if (server != null) {
             server.drain();
+            server.recordCleanStop();
         }
         ProcessOutput.flushOrExit(server == null ? ExitCode.SOFTWARE : SIGTERM_EXIT_CODE);
     }
@@ -153,6 +168,7 @@ public final class StartCommand implements Callable<Integer> {
                 dialAddresses,
                 ReplicaSettings.create(scheduler, workerCount, route, checkpointLogBytes, logRetentionBytes)
                         .withPurgeMillis(TimeUnit.MINUTES.toMillis(purgeIntervalMinutes)),
-                stateMemoryBytes);
+                stateMemoryBytes,
+                new RollbackSettings(new RuntimeDirectory(runtimeDirectory), assumesRollback));
     }
 }

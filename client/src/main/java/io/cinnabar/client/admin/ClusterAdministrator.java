@@ -29,6 +29,9 @@ public final class ClusterAdministrator {
     private static final long MIN_RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_CHECKPOINT_ATTEMPTS = 3;
 
+    /** A replica verifies one file of details in far less time. */
+    private static final long VERIFY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final CinnabarClient client;
     private final Duration timeout;
 
@@ -144,6 +147,20 @@ public final class ClusterAdministrator {
                         "replicaId=%d and a majority did not store a new checkpoint".formatted(replicaId)));
     }
 
+    /** Makes a replica verify one file of details. Returns whether it is a complete copy again within the timeout. */
+    public boolean repairDetails(int replicaId, int fileId) throws InterruptedException {
+        int earlierRepairCount = client.administer(
+                        replicaId, new AdminRequest(AdminRequest.Action.VERIFY_DETAILS, fileId))
+                .join()
+                .repairCount();
+        pollUntil(
+                members -> hasStatus(members, replicaId, status -> status.repairCount() > earlierRepairCount),
+                System.nanoTime() + VERIFY_TIMEOUT_NANOS);
+        Predicate<List<MemberStatus>> isComplete = members ->
+                hasStatus(members, replicaId, status -> status.health().isComplete());
+        return isComplete.test(pollUntil(isComplete));
+    }
+
     /** A replica skips the marker while its previous checkpoint runs, so it is sent again once {@code needsResend}. */
     private CheckpointRound requestCheckpoint(Predicate<CheckpointRound> isDone, Predicate<CheckpointRound> needsResend)
             throws InterruptedException {
@@ -219,6 +236,10 @@ public final class ClusterAdministrator {
 
     private static boolean isMajority(List<MemberStatus> members, Predicate<ReplicaStatus> condition) {
         return streamAnswers(members).filter(condition).count() > members.size() / 2;
+    }
+
+    private static boolean hasStatus(List<MemberStatus> members, int replicaId, Predicate<ReplicaStatus> condition) {
+        return streamAnswers(members).anyMatch(status -> status.replicaId() == replicaId && condition.test(status));
     }
 
     private ReplicaStatus waitForLeader(Predicate<ReplicaStatus> condition, String problem)

@@ -12,15 +12,13 @@ import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Parts;
+import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Rejection;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns each command by names into the attempts of a {@link PendingRequest}. */
@@ -41,7 +39,7 @@ final class CommandExecutor {
             BookingId id,
             List<NamedLineRequest> lines,
             Function<List<LineRequest>, Command.BookingCommand> commandFactory,
-            int fingerprint,
+            long fingerprint,
             @Nullable UUID requestId) {
         PendingRequest<DescribedReceipt> request = beginBookingRequest(fingerprint, requestId);
         List<DepartureId> departures = listDepartures(lines);
@@ -55,7 +53,7 @@ final class CommandExecutor {
         CompletableFuture<NamedResult<DescribedReceipt>> attempts = lineExecutor.executeLines(
                 request,
                 lines.stream().map(CompletedLine::new).toList(),
-                resolved -> request.execute(commandFactory.apply(resolved), FormerIds.computeSalt(resolved, 0)));
+                resolved -> request.execute(commandFactory.apply(resolved)));
         return finishBookingRequest(request, attempts, reference, lines);
     }
 
@@ -69,14 +67,14 @@ final class CommandExecutor {
                 : original;
         PendingRequest<DescribedReceipt> request =
                 beginBookingRequest(Fingerprints.computeForCommand(update), requestId);
-        return finishBookingRequest(request, executeUpdate(update, request::execute), update.reference(), List.of());
+        return finishBookingRequest(request, executeUpdate(update, request), update.reference(), List.of());
     }
 
     CompletableFuture<NamedResult<NamedReceipt>> exchangeLines(NamedExchange exchange, @Nullable UUID requestId) {
         PendingRequest<DescribedReceipt> request =
                 beginBookingRequest(Fingerprints.computeForExchange(exchange), requestId);
         CompletableFuture<NamedResult<DescribedReceipt>> outcome = exchange.hasIncompleteLine()
-                ? executeIncompleteExchange(request, exchange, requestId != null)
+                ? executeIncompleteExchange(request, exchange)
                 : executeExchange(
                         request,
                         exchange,
@@ -85,70 +83,57 @@ final class CommandExecutor {
     }
 
     CompletableFuture<NamedResult<Change>> operateDeparture(
-            Command.DepartureCommand command, @Nullable UUID requestId) {
+            Command.DepartureCommand command, int listHash, @Nullable UUID requestId) {
         if (requestId == null) {
             return submitter.submit(command, null).thenApply(result -> NamedResult.convert(result, change -> change));
         }
-        PendingRequest<Change> request = beginDepartureRequest(Fingerprints.computeForCommand(command), requestId);
-        return request.finish(request.execute(command, FormerIds.NO_SALT));
+        PendingRequest<Change> request =
+                beginDepartureRequest(Fingerprints.computeForDepartureCommand(command, listHash), requestId);
+        return request.finish(request.execute(command));
     }
 
     CompletableFuture<NamedResult<Change>> setSeatsBlocked(
-            DepartureId departure, List<NamedSeat> seats, boolean blocked, @Nullable UUID requestId) {
+            DepartureId departure,
+            List<NamedSeat> seats,
+            boolean blocked,
+            Precondition precondition,
+            @Nullable UUID requestId) {
         PendingRequest<Change> request =
-                beginDepartureRequest(Fingerprints.computeForBlock(departure, seats, blocked), requestId);
+                beginDepartureRequest(Fingerprints.computeForBlock(departure, seats, blocked, precondition), requestId);
         return request.finish(cache.runWithDefinitions(List.of(departure), (definitions, isCurrent) -> {
             NameResolver resolver = definitions.getResolver(departure);
-            return request.execute(
-                    new Command.SetSeatsBlocked(departure, resolver.resolveSeats(seats), blocked, resolver.getHash()),
-                    FormerIds.computeSaltForBlock(resolver.getHash()));
+            return request.execute(precondition.applyTo(
+                    new Command.SetSeatsBlocked(departure, resolver.resolveSeats(seats), blocked, resolver.getHash())));
         }));
     }
 
-    private PendingRequest<DescribedReceipt> beginBookingRequest(int fingerprint, @Nullable UUID requestId) {
+    private PendingRequest<DescribedReceipt> beginBookingRequest(long fingerprint, @Nullable UUID requestId) {
         return new PendingRequest<>(
                 submitter, KeyedCommand.Request.forBooking(fingerprint, requestId != null), requestId);
     }
 
-    private PendingRequest<Change> beginDepartureRequest(int fingerprint, @Nullable UUID requestId) {
+    private PendingRequest<Change> beginDepartureRequest(long fingerprint, @Nullable UUID requestId) {
         return new PendingRequest<>(
                 submitter, KeyedCommand.Request.forDeparture(fingerprint, requestId != null), requestId);
     }
 
+    /** The retry of an accepted exchange finds another version. Storing that rejection then returns the first result. */
     private CompletableFuture<NamedResult<DescribedReceipt>> executeIncompleteExchange(
-            PendingRequest<DescribedReceipt> request, NamedExchange exchange, boolean hasRequestId) {
-        CompletableFuture<NamedResult<List<CompletedLine>>> completion = completeLines(exchange);
-        Supplier<CompletableFuture<NamedResult<DescribedReceipt>>> attempts = () -> completion.thenCompose(lines -> {
-            NamedRejection rejection = lines.rejection();
-            if (rejection == null) {
-                return executeExchange(request, exchange, lines.requireValue());
-            }
-            return !hasRequestId || rejection.cause().isResolvedByCaller()
-                    ? completedFuture(NamedResult.reject(rejection))
-                    : findFormerExchange(request, exchange, rejection);
-        });
-        // Ambiguous lines fail before any attempt, and completed lines lack the fingerprint that release 0.1 stored.
-        return completion
-                .handle((lines, failure) -> failure != null
-                        ? failure.getCause() instanceof IllegalArgumentException
-                        : lines.rejection() == null)
-                .thenCompose(needsLookup ->
-                        hasRequestId && needsLookup ? executeAfterLookup(request, exchange, attempts) : attempts.get());
-    }
-
-    /** Runs {@code attempts} unless {@code request} or release 0.1 has stored a result for {@code exchange}. */
-    private CompletableFuture<NamedResult<DescribedReceipt>> executeAfterLookup(
-            PendingRequest<DescribedReceipt> request,
-            NamedExchange exchange,
-            Supplier<CompletableFuture<NamedResult<DescribedReceipt>>> attempts) {
-        NamedRejection placeholder = new NamedRejection(Rejection.Cause.VERSION_MISMATCH);
-        return findFormerExchange(request, exchange, placeholder).thenCompose(result -> {
-            if (request.isResultStored() || !result.hasCause(placeholder.cause())) {
-                return completedFuture(result);
-            }
-            request.clearUnstoredResult();
-            return attempts.get();
-        });
+            PendingRequest<DescribedReceipt> request, NamedExchange exchange) {
+        return completeLines(exchange)
+                .<CompletableFuture<NamedResult<DescribedReceipt>>>handle((lines, failure) -> {
+                    if (failure != null) {
+                        // The lines may have become ambiguous after a rejection was stored.
+                        return failure.getCause() instanceof IllegalArgumentException
+                                ? request.findResultOrFail(exchange.removal(), failure)
+                                : CompletableFuture.failedFuture(failure);
+                    }
+                    NamedRejection rejection = lines.rejection();
+                    return rejection == null
+                            ? executeExchange(request, exchange, lines.requireValue())
+                            : completedFuture(NamedResult.reject(rejection));
+                })
+                .thenCompose(Function.identity());
     }
 
     /** Completes the lines only if the booking is the one that {@code exchange} expects. */
@@ -164,29 +149,12 @@ final class CommandExecutor {
     private CompletableFuture<NamedResult<DescribedReceipt>> executeExchange(
             PendingRequest<DescribedReceipt> request, NamedExchange exchange, List<CompletedLine> lines) {
         return lineExecutor.executeLines(
-                request, lines, resolved -> executeUpdate(exchange.createCommand(resolved), request::execute));
-    }
-
-    /** Returns the result of release 0.1, which did not complete the lines of {@code exchange}, or else {@code rejection}. */
-    private CompletableFuture<NamedResult<DescribedReceipt>> findFormerExchange(
-            PendingRequest<DescribedReceipt> request, NamedExchange exchange, NamedRejection rejection) {
-        return lineExecutor.executeLines(
-                request,
-                exchange.lines().stream().map(CompletedLine::new).toList(),
-                resolved -> executeUpdate(
-                        exchange.createCommand(resolved),
-                        (command, formerSalt) -> request.findResult(command, formerSalt, rejection)));
+                request, lines, resolved -> executeUpdate(exchange.createCommand(resolved), request));
     }
 
     private static CompletableFuture<NamedResult<DescribedReceipt>> executeUpdate(
-            Command.BookingUpdate update,
-            BiFunction<Command<?>, Long, CompletableFuture<NamedResult<DescribedReceipt>>> attempt) {
-        AtomicInteger hopCount = new AtomicInteger();
-        return BookingFinder.followReference(
-                update.reference(),
-                hop -> attempt.apply(
-                        replaceReference(update, hop),
-                        FormerIds.computeSalt(update.lines(), hopCount.getAndIncrement())));
+            Command.BookingUpdate update, PendingRequest<DescribedReceipt> request) {
+        return BookingFinder.followReference(update.reference(), hop -> request.execute(replaceReference(update, hop)));
     }
 
     private static CompletableFuture<NamedResult<NamedReceipt>> finishBookingRequest(

@@ -2,27 +2,34 @@ package io.cinnabar.client.named;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cinnabar.client.CinnabarException;
+import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.ScanPage;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
-import io.cinnabar.protocol.inventory.DeparturePage;
+import io.cinnabar.protocol.inventory.DepartureScan;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Query;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Lists the cluster's departures with consecutive {@link Query.ListDepartures} reads. Each row is current as of some
- * moment during the call, and a departure that exists throughout appears exactly once. Thread-safe.
- */
+/** Lists the cluster's departures. Thread-safe. */
 public final class DepartureLister {
-    /** The most rows that are read at one log position. With the longest names they take 1.5 MB. */
+    /** The most rows of a page. With the longest names they take 1.5 MB. */
     public static final int MAX_CONSISTENT_ROW_COUNT = 4096;
+
+    private static final int MAX_SCAN_ATTEMPT_COUNT = 5;
+    private static final long SCAN_RETRY_DELAY_MILLIS = 100;
 
     private static final Comparator<DepartureSummary> BY_DATE_AND_TRAIN = Comparator.comparing(
                     (DepartureSummary summary) -> summary.id().getServiceDate())
@@ -39,50 +46,66 @@ public final class DepartureLister {
         this.submitter = submitter;
     }
 
-    /** Returns all departures that match, by service date and then by train number. */
+    /** Returns all departures that match at one log position, by service date and then by train number. */
     public CompletableFuture<List<DepartureSummary>> listAll(DepartureFilter filter) {
-        List<DepartureSummary> rows = new ArrayList<>();
-        return visitRows(filter, DeparturePage.FIRST_CURSOR, Integer.MAX_VALUE, rows::add)
-                .thenApplyAsync(
-                        unused -> rows.stream().sorted(BY_DATE_AND_TRAIN).toList());
-    }
-
-    /** Is {@link #scanPage}, but a page of up to {@link #MAX_CONSISTENT_ROW_COUNT} rows is from one log position. */
-    public CompletableFuture<Page> listPage(DepartureFilter filter, long cursor, int maxCount) {
-        return scanPage(filter, cursor, maxCount).thenCompose(page -> {
-            if (!shouldReread(page.departures().size())) {
-                return completedFuture(page);
-            }
-            return readSummaries(page.departures().stream()
-                            .map(row -> new DepartureId(row.train(), row.date()))
-                            .toList())
-                    .thenApply(rows -> new Page(
-                            rows.stream().map(NamedDepartureSummary::from).toList(), page.nextCursor()));
-        });
-    }
-
-    /** Returns the next {@code maxCount} departures that match, in the order of the cursor; fewer on the last page. */
-    public CompletableFuture<Page> scanPage(DepartureFilter filter, long cursor, int maxCount) {
-        if (maxCount < 1) {
-            throw new IllegalArgumentException("maxCount=%d is below 1".formatted(maxCount));
-        }
-        List<NamedDepartureSummary> rows = new ArrayList<>();
-        return visitRows(filter, cursor, maxCount, row -> rows.add(NamedDepartureSummary.from(row)))
-                .thenApply(nextCursor -> new Page(List.copyOf(rows), nextCursor.orElse(null)));
+        return scanWithRetries(filter, 1)
+                .thenApplyAsync(rows -> rows.stream().sorted(BY_DATE_AND_TRAIN).toList());
     }
 
     /**
-     * Reads {@code rows} again at one log position, without definitions. Returns them unchanged if they exceed {@link
-     * #MAX_CONSISTENT_ROW_COUNT}.
+     * Returns the unsorted rows of {@link #listAll} in pages. The submitter must reach only one replica, as a result of
+     * {@link OperationSubmitter#pinReplica} does. {@code executor} repeats the reads whose page is not ready.
      */
-    public CompletableFuture<List<DepartureSummary>> rereadRows(List<DepartureSummary> rows) {
-        return shouldReread(rows.size())
-                ? readSummaries(rows.stream().map(DepartureSummary::id).toList())
-                : completedFuture(rows);
+    public SnapshotCursor<DepartureSummary> openCursor(DepartureFilter filter, Executor executor) {
+        UUID random = UUID.randomUUID();
+        long scanId = random.getMostSignificantBits() ^ random.getLeastSignificantBits();
+        return new SnapshotCursor<>(submitter, executor, pageIndex -> new DepartureScan(filter, scanId, pageIndex));
     }
 
-    private static boolean shouldReread(int rowCount) {
-        return rowCount > 1 && rowCount <= MAX_CONSISTENT_ROW_COUNT;
+    /**
+     * Returns the next {@code maxCount} departures that match, at most {@link #MAX_CONSISTENT_ROW_COUNT}, in the order of
+     * the cursor. The rows of a page are from one log position, and a departure that exists throughout is on exactly one page.
+     */
+    public CompletableFuture<Page> listPage(DepartureFilter filter, long cursor, int maxCount) {
+        if (maxCount < 1) {
+            throw new IllegalArgumentException("maxCount=%d is below 1".formatted(maxCount));
+        }
+        List<DepartureSummary> found = new ArrayList<>();
+        return visitRows(filter, cursor, Math.min(maxCount, MAX_CONSISTENT_ROW_COUNT), found::add)
+                .thenCompose(nextCursor -> (found.size() <= 1
+                                ? completedFuture(found)
+                                : readSummaries(
+                                        found.stream().map(DepartureSummary::id).toList()))
+                        .thenApply(rows -> new Page(
+                                rows.stream().map(NamedDepartureSummary::from).toList(), nextCursor.orElse(null))));
+    }
+
+    /** A snapshot exists on one replica, so a scan starts again if that one fails or ends it. */
+    private CompletableFuture<List<DepartureSummary>> scanWithRetries(DepartureFilter filter, int attemptNumber) {
+        return submitter
+                .pinReplica()
+                .thenCompose(replica -> collectRows(
+                                new DepartureLister(replica).openCursor(filter, Runnable::run), new ArrayList<>())
+                        .exceptionallyComposeAsync(
+                                failure -> attemptNumber < MAX_SCAN_ATTEMPT_COUNT && isTransient(failure.getCause())
+                                        ? scanWithRetries(filter, attemptNumber + 1)
+                                        : CompletableFuture.failedFuture(failure),
+                                CompletableFuture.delayedExecutor(
+                                        SCAN_RETRY_DELAY_MILLIS << (attemptNumber - 1), TimeUnit.MILLISECONDS)));
+    }
+
+    private static boolean isTransient(@Nullable Throwable failure) {
+        return failure instanceof RejectedExecutionException
+                || (failure instanceof CinnabarException refusal
+                        && (refusal.getReason() == Reason.UNAVAILABLE || refusal.getReason() == Reason.TIMEOUT));
+    }
+
+    private static CompletableFuture<List<DepartureSummary>> collectRows(
+            SnapshotCursor<DepartureSummary> cursor, List<DepartureSummary> rows) {
+        return cursor.readNextPage().thenCompose(page -> {
+            rows.addAll(page.rows());
+            return page.status() == ScanPage.Status.LAST ? completedFuture(rows) : collectRows(cursor, rows);
+        });
     }
 
     /** Finding the rows takes many reads, because one that searched the whole state would delay every sale. */

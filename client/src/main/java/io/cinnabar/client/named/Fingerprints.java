@@ -1,46 +1,71 @@
 package io.cinnabar.client.named;
 
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Opcode;
+import io.cinnabar.protocol.inventory.Precondition;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checksums of requests as the caller states them, so they depend on no definition and no state. The cluster stores them
- * for weeks, across upgrades, so the encoding cannot change.
+ * {@link CommandFingerprints Fingerprints} of requests as the caller states them, so they depend on no definition and no state.
+ * The cluster stores them for months, across upgrades, so the encoding cannot change. The extension covers the whole
+ * request; the checksum omits the order of line numbers, and the list to which a command belongs.
  */
 final class Fingerprints {
+    static final int NO_LIST_HASH = 0;
+
     private Fingerprints() {}
 
     /** {@code command} must contain no resolved names. */
-    static int computeForCommand(Command<?> command) {
-        return computeChecksum(encodeCommand(command));
+    static long computeForCommand(Command<?> command) {
+        return computeFingerprint(encodeCommand(command));
     }
 
-    static int computeForHold(BookingId id, List<NamedLineRequest> lines, int holdMillis) {
-        return computeChecksum(encodeSale(Opcode.HOLD, id, lines).writeInt(holdMillis));
+    /** {@code listHash} is from {@link #computeListHash}, or {@link #NO_LIST_HASH}. */
+    static long computeForDepartureCommand(Command.DepartureCommand command, int listHash) {
+        ByteWriter writer = encodeCommand(command);
+        int checksum = computeChecksum(writer);
+        return addExtension(checksum, writer.writeInt(listHash));
     }
 
-    static int computeForBuy(BookingId id, List<NamedLineRequest> lines, byte[] details) {
-        return computeChecksum(encodeSale(Opcode.BUY, id, lines).writeBytes(details));
+    static int computeListHash(List<? extends Command<?>> commands) {
+        ByteWriter writer = new ByteWriter();
+        commands.forEach(command -> command.encode(writer, 0, 0, 0));
+        return CommandFingerprints.computeExtension(writer);
     }
 
-    static int computeForExchange(NamedExchange exchange) {
+    static long computeForHold(BookingId id, List<NamedLineRequest> lines, int holdMillis) {
+        return computeFingerprint(encodeSale(Opcode.HOLD, id, lines).writeInt(holdMillis));
+    }
+
+    static long computeForBuy(BookingId id, List<NamedLineRequest> lines, byte[] details) {
+        return computeFingerprint(encodeSale(Opcode.BUY, id, lines).writeBytes(details));
+    }
+
+    static long computeForExchange(NamedExchange exchange) {
         ByteWriter writer = encodeCommand(exchange.removal()).writeList(exchange.lines(), Fingerprints::writeLine);
         byte[] details = exchange.details();
-        return computeChecksum(details == null ? writer : writer.writeSizedBytes(details));
+        int checksum = computeChecksum(details == null ? writer : writer.writeSizedBytes(details));
+        return addExtension(
+                checksum, writer.writeList(exchange.lineOrder(), (lineNumber, target) -> target.writeInt(lineNumber)));
     }
 
-    static int computeForBlock(DepartureId departure, List<NamedSeat> seats, boolean blocked) {
-        return computeChecksum(new ByteWriter()
+    static long computeForBlock(
+            DepartureId departure, List<NamedSeat> seats, boolean blocked, Precondition precondition) {
+        ByteWriter writer = new ByteWriter()
                 .writeEnum(Opcode.SET_SEATS_BLOCKED)
                 .writeLong(departure.getSegmentKey())
                 .writeBoolean(blocked)
-                .writeList(seats, Fingerprints::writeSeat));
+                .writeList(seats, Fingerprints::writeSeat);
+        if (!precondition.equals(Precondition.NONE)) {
+            precondition.write(writer);
+        }
+        return computeFingerprint(writer);
     }
 
     private static ByteWriter encodeCommand(Command<?> command) {
@@ -78,6 +103,14 @@ final class Fingerprints {
         if (value != null) {
             writer.writeString(value.toString());
         }
+    }
+
+    private static long computeFingerprint(ByteWriter request) {
+        return addExtension(computeChecksum(request), request);
+    }
+
+    private static long addExtension(int checksum, ByteWriter request) {
+        return CommandFingerprints.packFingerprint(checksum, CommandFingerprints.computeExtension(request));
     }
 
     private static int computeChecksum(ByteWriter writer) {

@@ -220,10 +220,6 @@ final class NameResolver {
         return stops.get(stopIndex).pickupAllowed();
     }
 
-    boolean isWholeRoute(BookedLine line) {
-        return line.fromStop() == 0 && line.toStop() == stops.size() - 1;
-    }
-
     CompletedLine.Call describeCall(int stopIndex) {
         String code = stops.get(stopIndex).code();
         List<Integer> calls = findCallsByCode(code);

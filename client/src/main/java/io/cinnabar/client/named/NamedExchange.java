@@ -9,6 +9,7 @@ import io.cinnabar.protocol.inventory.Rejection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,16 +51,12 @@ record NamedExchange(
         List<NamedLine> described = definitions.describeLines(replaced);
         List<CompletedLine> completed = new ArrayList<>(lines.size());
         for (NamedLineRequest line : lines) {
-            CompletedLine.Call from = null;
-            CompletedLine.Call to = null;
-            if (replaced.size() == lines.size()) {
-                BookedLine counterpart = replaced.get(completed.size());
-                NameResolver resolver = definitions.getResolver(counterpart.departure());
-                if (!resolver.isWholeRoute(counterpart)) {
-                    from = line.from() == null ? resolver.describeCall(counterpart.fromStop()) : null;
-                    to = line.to() == null ? resolver.describeCall(counterpart.toStop()) : null;
-                }
-            }
+            List<BookedLine> counterparts =
+                    replaced.size() == lines.size() ? List.of(replaced.get(completed.size())) : replaced;
+            CompletedLine.Call from =
+                    line.from() != null ? null : getCommonCall("from", counterparts, BookedLine::fromStop, definitions);
+            CompletedLine.Call to =
+                    line.to() != null ? null : getCommonCall("to", counterparts, BookedLine::toStop, definitions);
             boolean hasSeats = line.seats() != null;
             NamedLineRequest request = new NamedLineRequest(
                     line.train(),
@@ -90,6 +87,20 @@ record NamedExchange(
         return lineOrder.stream()
                 .flatMap(lineNumber -> booking.lines().stream().filter(line -> line.lineNumber() == lineNumber))
                 .toList();
+    }
+
+    private static CompletedLine.Call getCommonCall(
+            String field, List<BookedLine> replaced, ToIntFunction<BookedLine> stopIndex, Definitions definitions) {
+        List<CompletedLine.Call> calls = replaced.stream()
+                .map(line -> definitions.getResolver(line.departure()).describeCall(stopIndex.applyAsInt(line)))
+                .distinct()
+                .toList();
+        if (calls.size() != 1) {
+            throw new IllegalArgumentException("the replaced lines have %s=%s; give each new line its from and to"
+                    .formatted(
+                            field, calls.stream().map(CompletedLine.Call::code).toList()));
+        }
+        return calls.get(0);
     }
 
     private static String getCommonClass(List<NamedLine> replaced) {

@@ -7,6 +7,7 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +36,7 @@ public final class NamedInventory {
     private final DefinitionCache cache;
     private final BookingFinder bookings;
     private final CommandExecutor commands;
+    private final int listHash;
 
     /**
      * {@code cacheCapacityBytes} bounds the heap that cached definitions take. While requests in progress hold more than
@@ -45,19 +47,28 @@ public final class NamedInventory {
     }
 
     public NamedInventory(OperationSubmitter submitter, long cacheCapacityBytes, DefinitionReadScheduler scheduler) {
-        this(submitter, new DefinitionCache(submitter, cacheCapacityBytes, scheduler));
+        this(submitter, new DefinitionCache(submitter, cacheCapacityBytes, scheduler), Fingerprints.NO_LIST_HASH);
     }
 
-    private NamedInventory(OperationSubmitter submitter, DefinitionCache cache) {
+    private NamedInventory(OperationSubmitter submitter, DefinitionCache cache, int listHash) {
         this.submitter = submitter;
         this.cache = cache;
+        this.listHash = listHash;
         this.bookings = new BookingFinder(submitter, cache);
         this.commands = new CommandExecutor(submitter, cache, bookings);
     }
 
     /** Returns an inventory that shares this one's definitions. {@code replacement} must reach the same cluster. */
     public NamedInventory withSubmitter(OperationSubmitter replacement) {
-        return new NamedInventory(replacement, cache);
+        return new NamedInventory(replacement, cache, listHash);
+    }
+
+    /**
+     * Returns an inventory for one request that consists of {@code items}. Each call of {@link #operate} binds its request
+     * id to the whole list.
+     */
+    public NamedInventory withEnclosingList(List<? extends Command.DepartureCommand> items) {
+        return new NamedInventory(submitter, cache, Fingerprints.computeListHash(items));
     }
 
     /** Holds seats under a booking id that equals {@code requestId}, so the call is safe to repeat. */
@@ -113,9 +124,9 @@ public final class NamedInventory {
 
     /**
      * See {@link Command.Exchange}. {@code expectedVersion} must not be {@link Command#ANY_VERSION}. A line without a
-     * class or a seat count takes that of the replaced lines; if those differ, the future fails with
-     * {@link IllegalArgumentException}. If there are as many lines as it replaces, each also takes the stops that it omits
-     * from the replaced line with the same index in {@code lineNumbers}, unless that covers its train's whole route.
+     * class, a seat count or a stop takes that of the replaced lines; if those differ, the future fails with
+     * {@link IllegalArgumentException}. If there are as many lines as it replaces, each takes its stops only from the
+     * replaced line with the same index in {@code lineNumbers}.
      */
     public CompletableFuture<NamedResult<NamedReceipt>> exchange(
             BookingReference reference,
@@ -149,14 +160,23 @@ public final class NamedInventory {
         return commands.updateBooking(update, requestId);
     }
 
-    /** Loads, opens, closes or retires a departure. */
+    /** Loads, opens, closes or retires a departure. {@link Precondition#applyTo} adds a condition. */
     public CompletableFuture<NamedResult<Change>> operate(Command.DepartureCommand command, @Nullable UUID requestId) {
-        return commands.operateDeparture(command, requestId);
+        return commands.operateDeparture(command, listHash, requestId);
     }
 
     public CompletableFuture<NamedResult<Change>> setSeatsBlocked(
             DepartureId departure, List<NamedSeat> seats, boolean blocked, @Nullable UUID requestId) {
-        return commands.setSeatsBlocked(departure, List.copyOf(seats), blocked, requestId);
+        return setSeatsBlocked(departure, seats, blocked, Precondition.NONE, requestId);
+    }
+
+    public CompletableFuture<NamedResult<Change>> setSeatsBlocked(
+            DepartureId departure,
+            List<NamedSeat> seats,
+            boolean blocked,
+            Precondition precondition,
+            @Nullable UUID requestId) {
+        return commands.setSeatsBlocked(departure, List.copyOf(seats), blocked, precondition, requestId);
     }
 
     /** Accepts every reference that the booking has ever had. */
@@ -212,7 +232,7 @@ public final class NamedInventory {
 
     public CompletableFuture<NamedResult<NamedDeparture>> getDeparture(DepartureId departure) {
         return submitter
-                .submit(new Query.GetDeparture(departure), null)
+                .submit(new Query.GetTaggedDeparture(departure), null)
                 .thenApply(result -> NamedResult.convert(result, NamedDeparture::from));
     }
 

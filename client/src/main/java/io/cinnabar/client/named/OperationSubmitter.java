@@ -4,6 +4,7 @@ import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.inventory.DepartureLookup;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -21,17 +22,9 @@ public interface OperationSubmitter {
         throw new UnsupportedOperationException(getClass().getName() + " does not implement submitTogether");
     }
 
-    /** Returns the request id that the same front end of release 0.1 used for a call that now has {@code requestId}. */
-    default UUID getFormerRequestId(UUID requestId) {
-        return requestId;
-    }
-
-    /** Returns whether the low half of {@code requestId} is random or a hash, and so identifies its request. */
-    default boolean isLowHalfUnique(UUID requestId) {
-        return switch (requestId.version()) {
-            case 3, 4, 5, 7 -> requestId.variant() == 2;
-            default -> false;
-        };
+    /** Returns a submitter that sends all reads to one serving replica. The default suits one that has a single replica. */
+    default CompletableFuture<OperationSubmitter> pinReplica() {
+        return CompletableFuture.completedFuture(this);
     }
 
     /** Returns whether {@code failure} is the cluster's refusal of an attempt's request id. */
@@ -62,6 +55,17 @@ public interface OperationSubmitter {
             @Override
             public <R> CompletableFuture<List<R>> submitTogether(List<? extends Operation<R>> reads) {
                 return client.submitTogether(reads);
+            }
+
+            @Override
+            public CompletableFuture<OperationSubmitter> pinReplica() {
+                return client.findAnsweringReplica(new DepartureLookup(0))
+                        .thenApply(replicaId -> new OperationSubmitter() {
+                            @Override
+                            public <R> CompletableFuture<R> submit(Operation<R> read, @Nullable UUID requestId) {
+                                return client.submitTo(replicaId, read);
+                            }
+                        });
             }
         };
     }

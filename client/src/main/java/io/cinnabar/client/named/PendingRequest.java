@@ -2,15 +2,14 @@ package io.cinnabar.client.named;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cinnabar.client.CinnabarException;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.KeyedCommand;
-import io.cinnabar.protocol.inventory.KeyedCommand.FormerId;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,44 +33,29 @@ final class PendingRequest<T> {
         this.requestId = requestId == null ? UUID.randomUUID() : requestId;
     }
 
-    /** {@code formerSalt} is from {@link FormerIds}. */
-    CompletableFuture<NamedResult<T>> execute(Command<?> command, long formerSalt) {
-        if (!request.isLongLived()) {
-            return submit(request.createExecution(command));
-        }
-        FormerId formerId = deriveFormerId(formerSalt);
-        return submitAfterProbe(command, formerId, () -> submit(request.createExecution(command, formerId)));
-    }
-
-    /** Is {@link #execute}, but returns {@code rejection} instead of executing {@code command}. */
-    CompletableFuture<NamedResult<T>> findResult(Command<?> command, long formerSalt, NamedRejection rejection) {
-        FormerId formerId = deriveFormerId(formerSalt);
-        return submitAfterProbe(
-                command,
-                formerId,
-                () -> submitter
-                        .submit(request.createFormerResultLookup(command, formerId), requestId)
-                        .thenApply(outcome ->
-                                outcome.isPresent() ? recordOutcome(outcome.get()) : NamedResult.reject(rejection)));
-    }
-
-    private FormerId deriveFormerId(long formerSalt) {
-        return new FormerId(
-                FormerIds.deriveId(submitter.getFormerRequestId(requestId), formerSalt),
-                submitter.isLowHalfUnique(requestId));
-    }
-
-    private CompletableFuture<NamedResult<T>> submitAfterProbe(
-            Command<?> command, FormerId formerId, Supplier<CompletableFuture<NamedResult<T>>> attempt) {
-        Command<?> withoutDetails = removeDetails(command);
+    CompletableFuture<NamedResult<T>> execute(Command<?> command) {
+        Command<?> withoutDetails = request.isLongLived() ? removeDetails(command) : null;
         if (withoutDetails == null) {
-            return attempt.get();
+            return submit(request.createExecution(command));
         }
         // A retry must not write details to the log again, since they may have been erased.
         return submitter
-                .submit(request.createProbe(command, withoutDetails, formerId), requestId)
-                .thenCompose(
-                        outcome -> outcome.isPresent() ? completedFuture(recordOutcome(outcome.get())) : attempt.get());
+                .submit(request.createProbe(withoutDetails), requestId)
+                .thenCompose(outcome -> outcome.isPresent()
+                        ? completedFuture(recordOutcome(outcome.get()))
+                        : submit(request.createExecution(command)));
+    }
+
+    /** Returns the request's result, or fails with {@code failure} if it has none. It never executes {@code command}. */
+    CompletableFuture<NamedResult<T>> findResultOrFail(Command<?> command, Throwable failure) {
+        if (!request.isLongLived()) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        return submitter
+                .submit(request.createProbe(command), requestId)
+                .thenCompose(outcome -> outcome.filter(PendingRequest::isStored)
+                        .map(stored -> completedFuture(recordOutcome(stored)))
+                        .orElseGet(() -> CompletableFuture.failedFuture(failure)));
     }
 
     /**
@@ -109,11 +93,6 @@ final class PendingRequest<T> {
                 : submit(request.createRejection(rejection.toRejection(), rejection.message()));
     }
 
-    /** Requires that all earlier attempts were from {@link #findResult}, whose delayed copies execute nothing. */
-    void clearUnstoredResult() {
-        hasUnstoredResult = false;
-    }
-
     boolean isResultStored() {
         return isResultStored;
     }
@@ -123,17 +102,25 @@ final class PendingRequest<T> {
     }
 
     private NamedResult<T> recordOutcome(KeyedCommand.Outcome<T> outcome) {
+        if (outcome.message().equals(KeyedCommand.UNSTORED_REJECTION_MESSAGE)) {
+            hasUnstoredResult = true;
+            throw new CinnabarException(CinnabarException.Reason.MEMORY_FULL, false, null, outcome.message());
+        }
         Result<T> result = outcome.result();
-        // Only a rejection that a front end has stored has a message.
-        isResultStored = result.isAccepted()
-                || !outcome.message().isEmpty()
-                || !result.getRejection().cause().isResolvedByCaller();
+        isResultStored = isStored(outcome);
         if (!isResultStored) {
             hasUnstoredResult = true;
         }
         return outcome.message().isEmpty()
                 ? NamedResult.convert(result, value -> value)
                 : NamedResult.reject(NamedRejection.from(result.getRejection()).withMessage(outcome.message()));
+    }
+
+    private static boolean isStored(KeyedCommand.Outcome<?> outcome) {
+        // A rejection that a front end has stored has a message.
+        return outcome.result().isAccepted()
+                || !outcome.message().isEmpty()
+                || !outcome.result().getRejection().cause().isResolvedByCaller();
     }
 
     /** Returns null if {@code command} has no details. */

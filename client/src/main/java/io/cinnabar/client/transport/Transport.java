@@ -25,7 +25,13 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
+import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -94,15 +100,32 @@ public final class Transport {
         }
     }
 
-    /** Looks up the host of {@code address} and passes the result, unresolved on failure, to a task on the loop. */
-    public static void resolve(InetSocketAddress address, EventLoop eventLoop, Consumer<InetSocketAddress> callback) {
+    /**
+     * Looks up the host of {@code address}, and passes all its addresses to a task on the loop, in an order that does not
+     * depend on the resolver. After a failure the list has one unresolved address.
+     */
+    public static void resolve(
+            InetSocketAddress address, EventLoop eventLoop, Consumer<List<InetSocketAddress>> callback) {
         String host = address.getHostString();
         boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
         Executor executor = isLiteral ? Runnable::run : RESOLVER;
         executor.execute(() -> {
-            InetSocketAddress resolved = new InetSocketAddress(host, address.getPort());
+            List<InetSocketAddress> resolved = lookUpHost(host, address.getPort());
             tryExecute(eventLoop, () -> callback.accept(resolved));
         });
+    }
+
+    private static List<InetSocketAddress> lookUpHost(String host, int port) {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(host))
+                    .distinct()
+                    .sorted(Comparator.comparing((InetAddress found) -> found instanceof Inet6Address)
+                            .thenComparing(InetAddress::getAddress, Arrays::compareUnsigned))
+                    .map(found -> new InetSocketAddress(found, port))
+                    .toList();
+        } catch (UnknownHostException e) {
+            return List.of(InetSocketAddress.createUnresolved(host, port));
+        }
     }
 
     /** Connects to a result of {@link #resolve}. On failure the channel is closed. */

@@ -1,5 +1,7 @@
 package io.cinnabar.engine.checkpoint;
 
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.details.DetailsConsumer;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.partition.ChainLoader;
 import io.cinnabar.engine.partition.Partition;
@@ -75,6 +77,17 @@ public final class CheckpointLoader implements AutoCloseable {
             target.endLoad(image.index(), image.hash());
         } catch (DamagedStateException e) {
             throw reportWrongChain(image, e);
+        }
+    }
+
+    /** Passes the details that the stored images refer to. Blocks, and throws as {@link #loadPartition} does. */
+    public static void listDetails(Checkpoint checkpoint, StateMachine stateMachine, DetailsConsumer consumer) {
+        ByteWriter buffer = new ByteWriter();
+        try (Partition scratch = new Partition(0)) {
+            for (int number = 0; number < Partition.COUNT; number++) {
+                loadPartition(checkpoint.getImage(number), scratch, buffer);
+                scratch.forEachSegment(segment -> stateMachine.listDetails(segment, consumer));
+            }
         }
     }
 

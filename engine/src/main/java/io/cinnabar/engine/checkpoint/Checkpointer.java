@@ -93,11 +93,6 @@ public final class Checkpointer {
         return !collector.isIdle();
     }
 
-    /** Returns the index below which all snapshots must close before garbage collection goes on, or 0. */
-    public long getBlockedCollectionIndex() {
-        return collector.getBlockedIndex();
-    }
-
     /**
      * Takes ownership of {@code snapshot}, which need not be ready yet. No checkpoint may be running, and the stored one
      * must be an earlier state of the same log, with the same bytes.

@@ -2,11 +2,8 @@ package io.cinnabar.engine.checkpoint;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsCollection;
-import io.cinnabar.engine.details.DetailsConsumer;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.GarbageRecount;
-import io.cinnabar.engine.partition.Partition;
-import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.DamagedFileException;
@@ -22,7 +19,7 @@ public final class Compaction {
     private static final Logger LOGGER = LoggerFactory.getLogger(Compaction.class);
 
     /** The epoch of every file at a start. The stored checkpoint may refer to details that have since been erased. */
-    private static final int OLDEST_PURGE_EPOCH = 0;
+    public static final int OLDEST_PURGE_EPOCH = 0;
 
     private Compaction() {}
 
@@ -47,12 +44,11 @@ public final class Compaction {
     /** Returns a marked collection, or null. Reads all stored images twice. See {@link DetailsCollection#plan}. */
     static @Nullable DetailsCollection plan(
             CheckpointStore store, FileDetailsStore details, StateMachine stateMachine, long spareBytes) {
-        try (Checkpoint checkpoint = store.acquire();
-                Partition scratch = new Partition(0)) {
+        try (Checkpoint checkpoint = store.acquire()) {
             long position = checkpoint.getPoint().position();
             // The estimates include what was released after the checkpoint, which it still needs.
             GarbageRecount recount = new GarbageRecount(details, position);
-            recount.addPartition(consumer -> listDetails(checkpoint, stateMachine, scratch, consumer));
+            recount.addPartition(consumer -> CheckpointLoader.listDetails(checkpoint, stateMachine, consumer));
             DetailsCollection collection = DetailsCollection.plan(
                     store,
                     details,
@@ -62,7 +58,7 @@ public final class Compaction {
                     spareBytes,
                     DetailsCollection.Order.BY_FILE);
             if (collection != null) {
-                listDetails(checkpoint, stateMachine, scratch, collection);
+                CheckpointLoader.listDetails(checkpoint, stateMachine, collection);
             }
             return collection;
         } catch (DamagedFileException e) {
@@ -80,15 +76,6 @@ public final class Compaction {
                     damage -> LOGGER.warn("cannot compact damaged details: {}", damage.getMessage()));
             details.setRetainedPosition(checkpoint.getPoint().position());
             return details;
-        }
-    }
-
-    private static void listDetails(
-            Checkpoint checkpoint, StateMachine stateMachine, Partition scratch, DetailsConsumer consumer) {
-        ByteWriter buffer = new ByteWriter();
-        for (int number = 0; number < Partition.COUNT; number++) {
-            CheckpointLoader.loadPartition(checkpoint.getImage(number), scratch, buffer);
-            scratch.forEachSegment(segment -> stateMachine.listDetails(segment, consumer));
         }
     }
 }

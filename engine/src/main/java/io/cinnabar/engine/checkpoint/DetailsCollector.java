@@ -65,12 +65,6 @@ final class DetailsCollector {
         return job == null && !isTaskRunning;
     }
 
-    /** Returns the index of a collection that waits for older snapshots to close, or 0. */
-    long getBlockedIndex() {
-        DetailsCollection collection = job == null ? null : job.collection;
-        return collection == null || collection.canMove() ? 0 : collection.getIndex();
-    }
-
     /** Takes a collection whose marks are those of the stored checkpoint. */
     void start(DetailsCollection collection, FileDetailsStore details) {
         job = new Job(details);

@@ -77,14 +77,24 @@ public final class ImageWriter {
             CheckpointStore store, LogPoint point, Snapshot snapshot, FileDetailsStore details) {
         try (Checkpoint base = Checkpoint.createEmpty();
                 CheckpointWriter writer = store.createWriter(base, point, snapshot.getFormatVersion())) {
-            ImageWriter images =
-                    new ImageWriter(snapshot, base, writer, store.getSettings().chunkBytes(), _ -> {});
-            while (!images.isFinished()) {
-                images.runStep(/* prefersDeltas= */ false);
-            }
-            details.addTo(writer);
-            return writer.commit(snapshot.getDigest());
+            return writeChanges(store, base, writer, snapshot, details);
         }
+    }
+
+    /** Is {@link #writeCheckpoint} for the lines that changed since {@code base}, which must be that of {@code writer}. */
+    public static boolean writeChanges(
+            CheckpointStore store,
+            Checkpoint base,
+            CheckpointWriter writer,
+            Snapshot snapshot,
+            FileDetailsStore details) {
+        ImageWriter images =
+                new ImageWriter(snapshot, base, writer, store.getSettings().chunkBytes(), _ -> {});
+        while (!images.isFinished()) {
+            images.runStep(/* prefersDeltas= */ base.getPoint().index() > 0);
+        }
+        details.addTo(writer);
+        return writer.commit(snapshot.getDigest());
     }
 
     boolean isFinished() {
@@ -99,7 +109,7 @@ public final class ImageWriter {
     /**
      * Writes the next chunk that is not empty, and returns its bytes.
      *
-     * @param prefersDeltas whether an image is written whole only if it has no usable chain
+     * @param prefersDeltas whether an image is written whole only if its chain is unusable or too long
      * @throws DamagedStateException if a whole image in memory does not have its hash
      */
     int runStep(boolean prefersDeltas) {
@@ -120,7 +130,8 @@ public final class ImageWriter {
         boolean isDelta = !isDue
                 && !stored.chunks().isEmpty()
                 && stored.length() <= snapshot.getVersion(partitionNumber).getLength()
-                && !stored.usesFile(DataFile::isDamaged);
+                && !stored.usesFile(DataFile::isDamaged)
+                && !(prefersDeltas && stored.isChainTooLong());
         writer.begin(partitionNumber, isDelta);
         baseIndex = isDelta ? stored.index() : ImageVersion.NO_BASE;
         nextLine = 0;

@@ -10,6 +10,7 @@ import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
@@ -88,6 +89,9 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             if (!delegate.answerWithoutGrowth(array, offset, context, result.writeEnum(ResultCode.EXECUTED))) {
                 result.truncate(codeOffset);
                 result.writeEnum(ResultCode.DEADLINE_EXCEEDED);
+            } else if (policy.isLookupRefused(array, offset)) {
+                result.truncate(codeOffset);
+                result.writeEnum(ResultCode.REQUEST_ID_REUSED);
             }
         } else if (deadline < logTime) {
             result.writeEnum(ResultCode.DEADLINE_EXCEEDED);
@@ -127,8 +131,13 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     private boolean isIgnoredByLookup(byte[] array, int offset, int record, ExecutionContext context) {
         return Deadlines.isLookup(Envelope.getDeadline(array, offset))
                 && policy.isSharedIdLookup(array, offset, context)
-                && ResultRecords.getFingerprint(context.getSharedSegment().getImage(), record)
-                        != policy.getFingerprint(array, offset);
+                && !isSameRequest(array, offset, record, context);
+    }
+
+    private boolean isSameRequest(byte[] array, int offset, int record, ExecutionContext context) {
+        return CommandFingerprints.isSameRequest(
+                ResultRecords.getFingerprint(context.getSharedSegment().getImage(), record),
+                policy.getFingerprint(array, offset));
     }
 
     /** Keeps a share of the capacity for administrative commands, so that no load can prevent closing sales. */
@@ -176,6 +185,8 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             return;
         }
         boolean isLongLived = retentionEnd > Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset));
+        long fingerprint = policy.getFingerprint(array, offset);
+        int extension = CommandFingerprints.getExtension(fingerprint);
         int part = 0;
         do {
             if (part == Partition.COUNT) {
@@ -188,7 +199,10 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
                     Envelope.getRequestIdHigh(array, offset),
                     Envelope.getRequestIdLow(array, offset),
                     ResultRecords.packFields(retentionEnd, isLongLived, length),
-                    policy.getFingerprint(array, offset));
+                    (int) fingerprint);
+            if (extension != 0 && EngineRules.forEntry(context).storesFingerprintExtensions()) {
+                ResultRecords.appendExtension(encodedRecord, extension);
+            }
             results.append(shared, encodedRecord.writeBytes(result.getArray(), resultOffset, length), logTime);
             resultOffset += length;
         } while (resultOffset < result.getLength());
@@ -199,7 +213,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
 
     private void answerRetry(byte[] array, int offset, int firstRecord, ExecutionContext context, ByteWriter result) {
         Segment shared = context.getSharedSegment();
-        if (ResultRecords.getFingerprint(shared.getImage(), firstRecord) != policy.getFingerprint(array, offset)) {
+        if (!isSameRequest(array, offset, firstRecord, context)) {
             result.writeEnum(ResultCode.REQUEST_ID_REUSED);
             return;
         }

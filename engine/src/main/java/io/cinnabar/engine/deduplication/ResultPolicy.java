@@ -15,8 +15,9 @@ public interface ResultPolicy {
     /** Is {@link #NOT_STORED} for a command that changed nothing, and gets {@code REQUEST_ID_REUSED} instead of its result. */
     long ID_REUSED = -2;
 
-    default int getFingerprint(byte[] array, int offset) {
-        return CommandFingerprints.computeFingerprint(array, offset);
+    /** See {@link CommandFingerprints}. */
+    default long getFingerprint(byte[] array, int offset) {
+        return CommandFingerprints.packFingerprint(CommandFingerprints.computeFingerprint(array, offset), 0);
     }
 
     /** Returns the retention end, from format version 5, of a long-lived record that an earlier version stored. */
@@ -26,6 +27,11 @@ public interface ResultPolicy {
 
     /** Returns whether a lookup ignores a result with another fingerprint, instead of getting {@code REQUEST_ID_REUSED}. */
     default boolean isSharedIdLookup(byte[] array, int offset, ExecutionContext context) {
+        return false;
+    }
+
+    /** Returns whether the lookup that was just answered without growth gets {@code REQUEST_ID_REUSED} instead. */
+    default boolean isLookupRefused(byte[] array, int offset) {
         return false;
     }
 

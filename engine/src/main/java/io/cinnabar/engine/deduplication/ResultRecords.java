@@ -3,6 +3,7 @@ package io.cinnabar.engine.deduplication;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.CommandFingerprints;
 
 /**
  * The layout of a stored result. Records are not aligned.
@@ -10,9 +11,10 @@ import io.cinnabar.protocol.Bytes;
  * <pre>
  *  0  i64  the command's first key
  *  8  i128 request id
- * 24  i64  retention end in the high 48 bits, then one bit for a long-lived result, then the result's length
- * 32  i32  fingerprint
- * 36  result
+ * 24  i64  from the highest bit: a flag for an extension, 47 bits of retention end, a flag for a long-lived result, and 15
+ *          bits for the length after the header
+ * 32  i32  the fingerprint's checksum
+ * 36       the fingerprint's i32 extension if it is flagged, then the result
  * </pre>
  */
 final class ResultRecords {
@@ -23,6 +25,7 @@ final class ResultRecords {
     private static final int FIELDS_OFFSET = 24;
     private static final int FINGERPRINT_OFFSET = 32;
     private static final int LONG_LIVED_FLAG = 1 << 15;
+    private static final long EXTENSION_FLAG = Long.MIN_VALUE;
 
     private ResultRecords() {}
 
@@ -42,6 +45,12 @@ final class ResultRecords {
         Bytes.putLong(array, 0, key);
     }
 
+    /** Directly follows {@link #writeHeader}. */
+    static void appendExtension(ByteWriter target, int extension) {
+        Bytes.putLong(target.getArray(), FIELDS_OFFSET, (getFields(target) | EXTENSION_FLAG) + Integer.BYTES);
+        target.writeInt(extension);
+    }
+
     static long getFields(ByteWriter encoded) {
         return Bytes.getLong(encoded.getArray(), FIELDS_OFFSET);
     }
@@ -57,7 +66,7 @@ final class ResultRecords {
     }
 
     static long getRetentionEnd(long fields) {
-        return fields >> Character.SIZE;
+        return (fields & ~EXTENSION_FLAG) >> Character.SIZE;
     }
 
     static boolean hasIdentity(Image image, int record, long key, long idHigh, long idLow) {
@@ -76,7 +85,9 @@ final class ResultRecords {
     }
 
     static void setRetentionEnd(Image image, int record, long retentionEnd) {
-        long fields = retentionEnd << Character.SIZE | image.getChar(record + FIELDS_OFFSET);
+        long fields = (getFields(image, record) & EXTENSION_FLAG)
+                | retentionEnd << Character.SIZE
+                | image.getChar(record + FIELDS_OFFSET);
         for (int index = 0; index < Long.BYTES; index++) { // The field may cross a line.
             image.putByte(record + FIELDS_OFFSET + index, (byte) (fields >>> (index * Byte.SIZE)));
         }
@@ -86,8 +97,14 @@ final class ResultRecords {
         return (fields & LONG_LIVED_FLAG) != 0;
     }
 
-    static int getFingerprint(Image image, int record) {
-        return image.getInt(record + FINGERPRINT_OFFSET);
+    static long getFingerprint(Image image, int record) {
+        return CommandFingerprints.packFingerprint(
+                image.getInt(record + FINGERPRINT_OFFSET),
+                hasExtension(image, record) ? image.getInt(record + HEADER_BYTES) : 0);
+    }
+
+    private static boolean hasExtension(Image image, int record) {
+        return (getFields(image, record) & EXTENSION_FLAG) != 0;
     }
 
     static int getRecordBytes(long fields) {
@@ -95,9 +112,10 @@ final class ResultRecords {
     }
 
     static void copyResult(Image image, int record, ByteWriter target) {
-        int length = getRecordBytes(getFields(image, record)) - HEADER_BYTES;
+        int resultOffset = HEADER_BYTES + (hasExtension(image, record) ? Integer.BYTES : 0);
+        int length = getRecordBytes(getFields(image, record)) - resultOffset;
         int offset = target.reserve(length);
-        image.getBytes(record + HEADER_BYTES, target.getArray(), offset, length);
+        image.getBytes(record + resultOffset, target.getArray(), offset, length);
     }
 
     static StoredResult read(Image image, int record) {
@@ -107,7 +125,7 @@ final class ResultRecords {
                 image.getLong(record),
                 image.getLong(record + ID_HIGH_OFFSET),
                 image.getLong(record + ID_LOW_OFFSET),
-                getFingerprint(image, record),
+                (int) getFingerprint(image, record),
                 getRetentionEnd(image, record),
                 isLongLived(getFields(image, record)),
                 result.finish());

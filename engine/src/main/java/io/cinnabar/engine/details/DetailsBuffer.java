@@ -24,6 +24,7 @@ final class DetailsBuffer {
 
     private int count;
     private int purgeEpoch;
+    private volatile long keptPosition;
 
     DetailsBuffer(int capacity) {
         this.capacity = capacity;
@@ -34,6 +35,14 @@ final class DetailsBuffer {
     void reset(int newPurgeEpoch) {
         count = 0;
         purgeEpoch = newPurgeEpoch;
+        keptPosition = Long.MAX_VALUE;
+    }
+
+    /** Makes {@link #writeRecords} keep the details that the state at {@code position} refers to. */
+    void keepDetailsAt(long position) {
+        if (position < keptPosition) {
+            keptPosition = position;
+        }
     }
 
     int getPurgeEpoch() {
@@ -89,8 +98,9 @@ final class DetailsBuffer {
     void writeRecords(long position, ByteWriter target) {
         target.truncate(0);
         writtenSlots.clear();
+        long minPosition = Math.min(position, keptPosition);
         for (int slot = 0; slot < count; slot++) {
-            if (releasePositions[slot] > position) {
+            if (releasePositions[slot] > minPosition) {
                 writtenSlots.set(slot);
                 writeRecord(slot, target);
             }

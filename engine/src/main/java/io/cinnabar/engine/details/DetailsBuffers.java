@@ -66,6 +66,11 @@ final class DetailsBuffers {
         return oldest.getValue();
     }
 
+    /** See {@link FileDetailsStore#keepBufferedDetails}. */
+    void keepDetailsAt(long position) {
+        buffersByFirstId.headMap(position, true).values().forEach(buffer -> buffer.keepDetailsAt(position));
+    }
+
     /** Removes a sealed buffer. */
     void recycle(DetailsBuffer buffer) {
         buffersByFirstId.remove(buffer.getFirstId());

@@ -2,9 +2,7 @@ package io.cinnabar.engine.details;
 
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.LogPoint;
-import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
-import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.checkpoint.DataFile;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
 import io.cinnabar.storage.checkpoint.DetailsRun;
@@ -37,7 +35,6 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     /** A step usually reads at most this many times the size of a run. */
     private static final int MAX_STEP_RUNS = 2;
 
-    private final CheckpointStore store;
     private final FileDetailsStore details;
     private final FileAppender appender;
     private final LogPoint point;
@@ -82,7 +79,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
             List<DetailsRun> runs,
             SequencedSet<DataFile> files,
             Order order) {
-        this.store = store;
+
         this.details = details;
         this.appender = appender;
         this.point = point;
@@ -151,11 +148,6 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         return !details.isPinnedBefore(point);
     }
 
-    /** Returns the log index of the marked state. */
-    public long getIndex() {
-        return point.index();
-    }
-
     public boolean isPurging() {
         return isPurging;
     }
@@ -169,6 +161,11 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
      * again.
      */
     public Step runStep() {
+        return runStep(() -> details.storeRuns(point.index()));
+    }
+
+    /** Is {@link #runStep()}, and has {@code manifestWriter} store the present runs whenever a file has none left. */
+    public Step runStep(Runnable manifestWriter) {
         List<DetailsRun> sources = new ArrayList<>();
         long readBytes = 0;
         int firstIndex = nextIndex;
@@ -183,14 +180,14 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
                 }
                 sources.add(victim.run);
                 readBytes += victim.run.getExtent().length();
-            } while (!isFinished() && victims.get(nextIndex).rank == victim.rank + 1 && isOutputSmall(readBytes));
+            } while (!isFinished() && canMerge(victim, victims.get(nextIndex)) && isOutputSmall(readBytes));
             details.replaceRuns(sources, writeRun(victims.subList(firstIndex, nextIndex)));
             boolean isFileDone = false;
             for (DetailsRun source : sources) {
                 isFileDone |= remainingRunCounts.merge(source.getFile(), -1, Integer::sum) == 0;
             }
             if (isFileDone) {
-                storeRuns();
+                manifestWriter.run();
             }
         } catch (DamagedFileException e) {
             details.reportDamage(e);
@@ -205,6 +202,10 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     @Override
     public void close() {
         appender.close();
+    }
+
+    private boolean canMerge(Victim first, Victim second) {
+        return second.rank == first.rank + 1 && !details.canReceiveBetween(first.run, second.run);
     }
 
     /** A run that is mostly padding would free nothing, so it takes more sources whatever they cost to read. */
@@ -234,30 +235,33 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         for (int offset = 0; offset < input.getLength(); offset += DetailsRecords.getRecordBytes(array, offset)) {
             long id = DetailsRecords.getId(array, offset);
             boolean isLive = id > point.position();
-            for (; next < liveIds.length && liveIds[next] == id; next++) {
+            for (next = skipOmittedIds(run, liveIds, next, id); next < liveIds.length && liveIds[next] == id; next++) {
                 isLive = true;
             }
             if (isLive) {
                 output.writeBytes(array, offset, DetailsRecords.getRecordBytes(array, offset));
             }
         }
-        if (next < liveIds.length) {
-            throw run.reportAbsence(liveIds[next]);
-        }
+        skipOmittedIds(run, liveIds, next, Long.MAX_VALUE);
         return true;
+    }
+
+    /** Returns the index of the first mark from {@code endId} on. Only a transfer may have left out those before it. */
+    private int skipOmittedIds(DetailsRun run, long[] liveIds, int fromIndex, long endId) {
+        int index = fromIndex;
+        for (; index < liveIds.length && liveIds[index] < endId; index++) {
+            if (!details.getOmittedDetails().contains(liveIds[index])) {
+                throw run.reportAbsence(liveIds[index]);
+            }
+        }
+        return index;
     }
 
     private @Nullable DetailsRun writeRun(List<Victim> sources) {
         if (output.getLength() == 0) {
             return null;
         }
-        DetailsRun run = DetailsRun.write(appender, output);
-        try {
-            run.getExtent().sync();
-        } catch (StorageException e) {
-            run.getFile().release();
-            throw e;
-        }
+        DetailsRun run = DetailsRun.writeSynced(appender, output);
         // Details that were released after the marking have been copied, and remain garbage. An estimate may be too
         // high, and a recount may have raised it since the planning, so each of the two differences is an upper bound.
         long liveBytes = 0;
@@ -268,17 +272,5 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         }
         run.addGarbage(Math.min(releasedBytes, run.getDetailsBytes() - liveBytes));
         return run;
-    }
-
-    /** Stores the same checkpoint with the present runs, which frees the files that it no longer lists. */
-    private void storeRuns() {
-        try (Checkpoint base = store.acquire();
-                CheckpointWriter writer = store.createWriter(base, base.getPoint(), base.getFormatVersion())) {
-            if (base.getPoint().index() >= point.index()) {
-                writer.keepImages();
-                details.addTo(writer);
-                writer.commit(base.getDigest());
-            }
-        }
     }
 }

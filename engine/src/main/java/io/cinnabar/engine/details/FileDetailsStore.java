@@ -9,17 +9,21 @@ import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
 import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.checkpoint.FileAppender;
+import io.cinnabar.storage.checkpoint.MissingRecordHandler;
+import io.cinnabar.storage.checkpoint.VerifiedRecords;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -49,10 +53,15 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     private final CheckpointStore store;
     private final Executor background;
     private final Consumer<DamagedFileException> damageListener;
-    private final AtomicBoolean isDamageReported = new AtomicBoolean();
+    private final Set<String> reportedPaths = ConcurrentHashMap.newKeySet();
     private final AtomicLong liveBytes = new AtomicLong();
     private final AtomicLong appendedBytes = new AtomicLong();
     private final PendingReads pendingReads = new PendingReads();
+    private final OmittedDetails omitted = new OmittedDetails();
+
+    /** See {@link Checkpoint#getCompletePosition}. */
+    private final long basePosition;
+
     private volatile long retainedPosition;
     private volatile long oldestOpenIndex = Long.MAX_VALUE;
 
@@ -80,8 +89,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     /**
      * Starts with the details of {@code base}, and does no I/O.
      *
-     * @param damageListener called at most once, on any thread, when a file turns out to be damaged; the replica must
-     *     then repair its state from its peers
+     * @param damageListener called on any thread, once for each file that turns out to be damaged
      */
     public FileDetailsStore(
             CheckpointStore store,
@@ -91,6 +99,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         this.store = store;
         this.background = background;
         this.damageListener = damageListener;
+        basePosition = base.getCompletePosition();
         this.buffers = new DetailsBuffers(store.getSettings().runBytes(), FLUSH_BUFFER_COUNT + 1);
         for (DetailsRun run : base.getDetailsRuns()) {
             run.getFile().retain();
@@ -140,6 +149,8 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             long formerBytes = run.getGarbageBytes();
             run.addGarbage(garbageBytes);
             liveBytes.addAndGet(formerBytes - run.getGarbageBytes());
+        } else if (isLastReference && isMissing(id)) {
+            omitted.recordRelease(id, garbageBytes);
         }
     }
 
@@ -159,6 +170,9 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             if (buffer != null && slot >= 0 && buffer.getLength(slot) == length) {
                 buffer.copyDetails(slot, target, targetOffset);
                 return DONE;
+            }
+            if (id <= receivedPosition && omitted.tryFailRead(id)) {
+                return CompletableFuture.failedFuture(new CancellationException("a later entry released the details"));
             }
             run = retainRun(id);
             if (run == null) {
@@ -204,6 +218,14 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         oldestOpenIndex = index;
     }
 
+    /**
+     * Has the buffered details that an open snapshot at {@code position} refers to written even if they are released
+     * first. A peer that transfers that state then finds all of its details, until a collection drops some.
+     */
+    public synchronized void keepBufferedDetails(long position) {
+        buffers.keepDetailsAt(position);
+    }
+
     @Override
     public long getLiveBytes() {
         return Math.max(0, liveBytes.get());
@@ -236,6 +258,16 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
      * @throws DamagedFileException after reporting it to the listener
      */
     public int readRecords(long[] ids, int fromIndex, int toIndex, int maxBytes, ByteWriter target) {
+        try {
+            return readRecords(ids, fromIndex, toIndex, maxBytes, target, MissingRecordHandler.STRICT);
+        } catch (DamagedFileException e) {
+            reportDamage(e);
+            throw e;
+        }
+    }
+
+    int readRecords(
+            long[] ids, int fromIndex, int toIndex, int maxBytes, ByteWriter target, MissingRecordHandler handler) {
         int minLength = target.getLength() + maxBytes;
         ByteWriter scratch = BLOCK_SCRATCH.get();
         int next = fromIndex;
@@ -254,13 +286,12 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
             }
             if (run != null) {
                 try {
-                    next = run.readRecords(ids, next, toIndex, minLength, target, scratch);
-                } catch (DamagedFileException e) {
-                    reportDamage(e);
-                    throw e;
+                    next = run.readRecords(ids, next, toIndex, minLength, target, scratch, handler);
                 } finally {
                     run.getFile().release();
                 }
+            } else if (handler.skipAbsent(ids[next])) {
+                next++;
             }
         }
         return next;
@@ -287,28 +318,44 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         return id -> ranges.findRunIndex(id) < 0;
     }
 
-    /**
-     * Completes the reads that wait for any of these {@link DetailsRecords}, without storing them.
-     *
-     * @throws MalformedMessageException if they are damaged
-     */
-    public void answerReads(byte[] array, int offset, int byteCount) {
-        DetailsRecords.verify(array, offset, byteCount);
-        pendingReads.complete(array, offset, offset + byteCount);
+    public OmittedDetails getOmittedDetails() {
+        return omitted;
+    }
+
+    /** Declares that missing details will not arrive, since they were released by {@code point}. Their reads fail. */
+    public void omitDetails(long[] ids, LogPoint point) {
+        synchronized (this) {
+            omitted.add(ids, point);
+        }
+        Arrays.stream(ids)
+                .filter(pendingReads::contains)
+                .filter(omitted::tryFailRead)
+                .forEach(pendingReads::cancel);
+    }
+
+    /** Completes the reads that wait for any of {@code records}, without storing them. */
+    public void answerReads(VerifiedRecords records) {
+        pendingReads.complete(records.getArray(), records.getOffset(), records.getOffset() + records.getByteCount());
     }
 
     /**
      * Stores {@link DetailsRecords}, with blocking I/O, and completes the reads that wait for them. Only a
      * writer syncs them, so this store must be closed if that fails. They must include
-     * every missing id between their first and last, and that range must not overlap the range of a concurrent call. A
+     * every missing id between their first and last that is not omitted, and that range must not overlap the range of a concurrent call. A
      * call makes at least one run, so it should have megabytes.
      *
      * @throws MalformedMessageException if they are damaged
      * @throws StorageException if they cannot be written
      */
     public void addRecords(byte[] array, int offset, int byteCount) {
-        DetailsRecords.verify(array, offset, byteCount);
-        int end = offset + byteCount;
+        addRecords(VerifiedRecords.verifyRange(array, offset, byteCount));
+    }
+
+    /** See {@link #addRecords(byte[], int, int)}. */
+    public void addRecords(VerifiedRecords received) {
+        byte[] array = received.getArray();
+        int offset = received.getOffset();
+        int end = offset + received.getByteCount();
         for (int start = offset, next = offset; start < end; start = next) {
             FileAppender appender;
             long endId;
@@ -373,6 +420,32 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
                     new ArrayList<>(runs.headMap(position, true).values());
             storedRuns.replaceAll(run -> run.truncate(position));
             writer.setDetails(storedRuns);
+            if (receiveAppender == null && !isPinnedBefore(omitted.getPoint())) {
+                omitted.clearIds();
+            }
+        }
+    }
+
+    /** Makes all runs those of {@code writer}, for {@link CheckpointWriter#saveProgress}. Does no I/O. */
+    public synchronized void addProgressTo(CheckpointWriter writer) {
+        if (isClosed) {
+            writer.close();
+        }
+        writer.setDetails(listRuns());
+    }
+
+    /**
+     * Stores the same checkpoint with the present runs, which frees the files that it no longer lists. Does nothing if
+     * that is before {@code minIndex}. Blocks.
+     */
+    public void storeRuns(long minIndex) {
+        try (Checkpoint base = store.acquire();
+                CheckpointWriter writer = store.createWriter(base, base.getPoint(), base.getFormatVersion())) {
+            if (base.getPoint().index() >= minIndex) {
+                writer.keepImages();
+                addTo(writer);
+                writer.commit(base.getDigest());
+            }
         }
     }
 
@@ -394,9 +467,9 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
      * {@link CheckpointStore#retryFailedReads}.
      */
     public void reportDamage(DamagedFileException damage) {
-        if (!(damage instanceof UnreadableFileException) && !isDamageReported.getAndSet(true)) {
+        if (!(damage instanceof UnreadableFileException) && reportedPaths.add(damage.getPath())) {
             try {
-                store.markSuspect();
+                store.recordDamage(damage);
             } catch (StorageException e) {
                 damage.addSuppressed(e);
             }
@@ -404,9 +477,36 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         }
     }
 
+    /** Reads the runs in the file with {@code fileId}, and reports any damage. Blocks. */
+    public void verifyFile(long fileId) {
+        ByteWriter scratch = new ByteWriter();
+        for (DetailsRun listed : listRuns()) {
+            DetailsRun run = listed.getFile().getId() == fileId ? retainRun(listed.getFirstId()) : null;
+            if (run != null) {
+                try {
+                    run.verify(scratch);
+                } catch (DamagedFileException e) {
+                    reportDamage(e);
+                } finally {
+                    run.getFile().release();
+                }
+            }
+        }
+    }
+
     /** Returns whether a read or snapshot of a state before {@code point} may be open. */
     boolean isPinnedBefore(LogPoint point) {
         return retainedPosition < point.position() || oldestOpenIndex < point.index();
+    }
+
+    /** Returns the id up to which this store has all details that its state refers to, or 0 if it cannot tell. */
+    synchronized long getCompletePosition() {
+        return isClosed || receiveAppender != null ? 0 : Math.max(basePosition, lastId);
+    }
+
+    /** Returns whether details between two adjacent runs may still arrive, so that one run must not replace both. */
+    synchronized boolean canReceiveBetween(DetailsRun first, DetailsRun second) {
+        return receiveAppender != null && first.getLastId() < receivedPosition && second.getFirstId() > basePosition;
     }
 
     synchronized List<DetailsRun> listRuns() {
@@ -422,13 +522,18 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         return run;
     }
 
-    /** Takes over the caller's reference to the file of {@code newRun}. */
+    /** Takes over the caller's reference to the file of {@code newRun}. Replaces nothing if one of {@code oldRuns} is gone. */
     synchronized void replaceRuns(List<DetailsRun> oldRuns, @Nullable DetailsRun newRun) {
-        for (DetailsRun run : oldRuns) {
-            if (runs.remove(run.getFirstId(), run)) {
-                liveBytes.addAndGet(run.getGarbageBytes() - run.getDetailsBytes());
-                run.getFile().release();
+        if (!oldRuns.stream().allMatch(run -> run.equals(runs.get(run.getFirstId())))) {
+            if (newRun != null) {
+                newRun.getFile().release();
             }
+            return;
+        }
+        for (DetailsRun run : oldRuns) {
+            runs.remove(run.getFirstId());
+            liveBytes.addAndGet(run.getGarbageBytes() - run.getDetailsBytes());
+            run.getFile().release();
         }
         if (newRun == null) {
             return;
@@ -512,14 +617,10 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         try {
             buffer.writeRecords(retainedPosition, flushedRecords);
             if (flushedRecords.getLength() > 0) {
-                run = DetailsRun.write(getFlushAppender(buffer), flushedRecords);
-                run.getExtent().sync();
+                run = DetailsRun.writeSynced(getFlushAppender(buffer), flushedRecords);
             }
         } catch (StorageException e) {
             closeFlushFile();
-            if (run != null) {
-                run.getFile().release();
-            }
             throw e;
         }
         replaceBuffer(buffer, run);

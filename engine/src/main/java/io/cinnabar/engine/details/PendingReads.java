@@ -38,13 +38,25 @@ final class PendingReads {
         }
     }
 
+    synchronized boolean contains(long id) {
+        return readsById.containsKey(id);
+    }
+
+    void cancel(long id) {
+        take(id).forEach(PendingReads::cancelRead);
+    }
+
     void cancelAll() {
         List<Read> reads = new ArrayList<>();
         synchronized (this) {
             readsById.values().forEach(reads::addAll);
             readsById.clear();
         }
-        reads.forEach(read -> read.future.completeExceptionally(new CancellationException("no details will arrive")));
+        reads.forEach(PendingReads::cancelRead);
+    }
+
+    private static void cancelRead(Read read) {
+        read.future.completeExceptionally(new CancellationException("no details will arrive"));
     }
 
     private synchronized boolean isEmpty() {

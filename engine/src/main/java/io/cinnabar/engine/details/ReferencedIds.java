@@ -37,6 +37,7 @@ public final class ReferencedIds {
 
     private long windowStart;
     private int nextOffset;
+    private long remainingUnitCount;
 
     /** Includes only the ids that pass {@code filter}, which several threads may call. */
     public ReferencedIds(LongPredicate filter) {
@@ -60,15 +61,18 @@ public final class ReferencedIds {
         Arrays.sort(entries);
         ByteWriter encoded = new ByteWriter();
         long previousId = 0;
+        long unitCount = 0;
         for (long entry : entries) {
             Varints.write(encoded, (entry >>> SIZE_BITS) - previousId);
             Varints.write(encoded, entry & SIZE_MASK);
             previousId = entry >>> SIZE_BITS;
+            unitCount += entry & SIZE_MASK;
         }
         Cursor cursor = new Cursor(encoded.toByteArray());
         if (cursor.tryAdvance()) {
             synchronized (this) {
                 cursors.add(cursor);
+                remainingUnitCount += unitCount;
             }
         }
     }
@@ -82,6 +86,7 @@ public final class ReferencedIds {
                 nextOffset = offset + 1;
                 ids.addLong(windowStart + offset);
                 takenBytes += (long) unitCounts[offset] * UNIT_BYTES;
+                remainingUnitCount -= unitCounts[offset];
             } else if (cursors.isEmpty()) {
                 break;
             } else {
@@ -89,6 +94,11 @@ public final class ReferencedIds {
             }
         }
         return ids.toLongArray();
+    }
+
+    /** Returns an upper bound of the size of the records that have not been taken. */
+    public synchronized long getRemainingBytes() {
+        return remainingUnitCount * UNIT_BYTES;
     }
 
     private void markNextWindow() {
@@ -105,6 +115,7 @@ public final class ReferencedIds {
     private boolean markIds(Cursor cursor) {
         while (cursor.id - windowStart < WINDOW_LENGTH) {
             int offset = (int) (cursor.id - windowStart);
+            remainingUnitCount -= untakenOffsets.get(offset) ? cursor.unitCount : 0;
             untakenOffsets.set(offset);
             unitCounts[offset] = cursor.unitCount;
             if (!cursor.tryAdvance()) {

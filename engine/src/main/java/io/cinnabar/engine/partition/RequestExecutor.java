@@ -4,6 +4,7 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsAccess;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 
 /** Runs valid requests on one instance of a state machine. The calling thread must own the partitions of each. */
@@ -46,16 +47,25 @@ public final class RequestExecutor {
     /** Executes a read, and appends its result. A scan needs the partitions that {@link SegmentScan} names. */
     public void executeRead(byte[] array, int offset, long logTime, ByteWriter result) {
         if (stateMachine.isScan(array, offset)) {
-            SegmentScan.writePage(state, Envelope.getSegmentKey(array, offset, 0), result, key -> {
-                context.begin(RequestContext.Kind.READ, array, logTime, FormatVersion.CURRENT, 0);
-                context.declareKey(key);
-                stateMachine.executeRead(array, offset, context, result);
-            });
+            SegmentScan.writePage(
+                    state,
+                    Envelope.getSegmentKey(array, offset, 0),
+                    result,
+                    key -> readSegment(array, offset, key, logTime, result));
             return;
         }
         context.begin(RequestContext.Kind.READ, array, logTime, FormatVersion.CURRENT, 0);
         declareKeys(array, offset);
         stateMachine.executeRead(array, offset, context, result);
+    }
+
+    /** Executes a scan's read on the segment of {@code key}, and appends the i32 length and the bytes of its result. */
+    public void readSegment(byte[] array, int offset, long key, long logTime, ByteWriter result) {
+        int lengthOffset = result.reserve(Integer.BYTES);
+        context.begin(RequestContext.Kind.READ, array, logTime, FormatVersion.CURRENT, 0);
+        context.declareKey(key);
+        stateMachine.executeRead(array, offset, context, result);
+        Bytes.putInt(result.getArray(), lengthOffset, result.getLength() - lengthOffset - Integer.BYTES);
     }
 
     /** Sweeps a partition, for an entry that follows the command at {@code position}. */

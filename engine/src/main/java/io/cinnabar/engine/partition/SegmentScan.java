@@ -1,6 +1,5 @@
 package io.cinnabar.engine.partition;
 
-import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.ResultCode;
@@ -9,7 +8,7 @@ import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 
 /**
- * One page of a {@link StateMachine#isScan scan}. Segments are visited by partition and then by key, an order that
+ * One page of a scan. Segments are visited by partition and then by key, an order that
  * depends on the keys alone, so any replica continues a scan that another began.
  *
  * <pre>
@@ -33,7 +32,7 @@ public final class SegmentScan {
         return Math.min(Partition.COUNT, Partition.getNumber(firstKey) + MAX_PARTITION_COUNT);
     }
 
-    /** Appends the page that starts at {@code firstKey}. {@code segmentReader} appends one segment's result. */
+    /** Appends the page that starts at {@code firstKey}. {@code segmentReader} appends one segment's sized result. */
     static void writePage(State state, long firstKey, ByteWriter result, LongConsumer segmentReader) {
         LongArrayList keys = new LongArrayList();
         int partitionNumber = Partition.getNumber(firstKey);
@@ -51,9 +50,7 @@ public final class SegmentScan {
         int rowsOffset = result.getLength();
         int rowCount = 0;
         while (rowCount < Math.min(keys.size(), MAX_SEGMENT_COUNT) && result.getLength() - rowsOffset < PAGE_BYTES) {
-            int lengthOffset = result.reserve(Integer.BYTES);
             segmentReader.accept(keys.getLong(rowCount++));
-            Bytes.putInt(result.getArray(), lengthOffset, result.getLength() - lengthOffset - Integer.BYTES);
         }
         // The header has a fixed length, because rows must not move: details are copied into them later, by offset.
         boolean isPageFull = rowCount < keys.size();

@@ -3,6 +3,7 @@ package io.cinnabar.engine.partition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 
 /** The partitions of one engine, and the lifetime that makes closing safe while tasks still run. Thread-safe. */
 public final class State implements AutoCloseable {
@@ -12,7 +13,16 @@ public final class State implements AutoCloseable {
     private final AtomicInteger userCount = new AtomicInteger();
 
     public State() {
-        Arrays.setAll(partitions, Partition::new);
+        this(Partition::new);
+    }
+
+    private State(IntFunction<Partition> partitionsByNumber) {
+        Arrays.setAll(partitions, partitionsByNumber);
+    }
+
+    /** Returns a view in which every key leads to {@code partition}. The caller closes the partition, not the view. */
+    public static State createAliased(Partition partition) {
+        return new State(_ -> partition);
     }
 
     public Partition getPartition(int partitionNumber) {

@@ -3,6 +3,7 @@ package io.cinnabar.engine.scheduler;
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.HotSegment;
 import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.StateMachine;
@@ -10,6 +11,7 @@ import io.cinnabar.engine.details.DetailsStore;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.partition.State;
+import io.cinnabar.engine.scan.SnapshotScans;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.storage.LogPoint;
 import java.util.ArrayDeque;
@@ -58,6 +60,7 @@ public final class Dispatcher {
     private final Runnable progressListener;
     private final Scheduler scheduler;
     private final DetailsPipeline details;
+    private final SnapshotScans scans;
     private final KeySampler sampler = new KeySampler();
     private final byte[] demands = new byte[Partition.COUNT];
     private final ArrayDeque<UnappliedEntry> unappliedEntries = new ArrayDeque<>();
@@ -99,8 +102,13 @@ public final class Dispatcher {
                 2L * settings.maxReadResultBytes(),
                 settings.windowBytes(),
                 this::reportProgress);
-        WorkerEnvironment environment =
-                new WorkerEnvironment(settings, executors.workers(), stateMachines, state, installer, this::postRetire);
+        scans = new SnapshotScans(
+                stateMachines,
+                () -> state.isClosed() || installer.getPendingCount() > 0 ? null : openSnapshot(FormatVersion.CURRENT),
+                executors.core(),
+                executors.background());
+        WorkerEnvironment environment = new WorkerEnvironment(
+                settings, executors.workers(), stateMachines, state, installer, scans, this::postRetire);
         scheduler = switch (settings.scheduler()) {
             case SEQUENTIAL -> new SequentialScheduler(environment);
             case CHAIN -> new ChainScheduler(environment);
@@ -113,6 +121,10 @@ public final class Dispatcher {
 
     public LogPoint getAppliedPoint() {
         return appliedPoint;
+    }
+
+    public SnapshotScans getScans() {
+        return scans;
     }
 
     public boolean hasEntryCapacity() {

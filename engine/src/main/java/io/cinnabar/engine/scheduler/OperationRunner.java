@@ -1,9 +1,11 @@
 package io.cinnabar.engine.scheduler;
 
+import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsAccess;
 import io.cinnabar.engine.partition.RequestExecutor;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.State;
+import io.cinnabar.engine.scan.SnapshotScans;
 import io.cinnabar.engine.scheduler.WorkerOutput.NoteKind;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
@@ -22,6 +24,8 @@ final class OperationRunner implements DetailsAccess {
     private final State state;
     private final Consumer<Batch> completionHandler;
     private final RequestExecutor executor;
+    private final StateMachine stateMachine;
+    private final SnapshotScans scans;
     private final ByteWriter discardedResult = new ByteWriter();
 
     /** The batch of the operations since the last {@link #flush}. */
@@ -35,7 +39,9 @@ final class OperationRunner implements DetailsAccess {
         this.workerIndex = workerIndex;
         state = environment.state();
         completionHandler = environment.completionHandler();
-        executor = new RequestExecutor(state, environment.stateMachines().get(), this);
+        stateMachine = environment.stateMachines().get();
+        scans = environment.scans();
+        executor = new RequestExecutor(state, stateMachine, this);
     }
 
     /** Adds an operation whose partitions the worker owns to the next {@link #prefetch}. */
@@ -121,7 +127,11 @@ final class OperationRunner implements DetailsAccess {
         }
         ByteWriter result = batch.output.getWorkerOutput(workerIndex).results;
         int lengthOffset = beginResult(result);
-        executor.executeRead(batch.array, offset, batch.point.logTime(), result);
+        if (stateMachine.isSnapshotScan(batch.array, offset)) {
+            scans.writePage(batch.array, offset, batch.point.logTime(), result);
+        } else {
+            executor.executeRead(batch.array, offset, batch.point.logTime(), result);
+        }
         uncountedBytes += endResult(result, lengthOffset);
         if (uncountedBytes >= RESULT_UNIT_BYTES) {
             countResultBytes(batch);

@@ -4,6 +4,7 @@ import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.partition.State;
+import io.cinnabar.engine.scan.SnapshotScans;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -16,4 +17,5 @@ record WorkerEnvironment(
         Supplier<StateMachine> stateMachines,
         State state,
         PartitionInstaller installer,
+        SnapshotScans scans,
         Consumer<Batch> completionHandler) {}

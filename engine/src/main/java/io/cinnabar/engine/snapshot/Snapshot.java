@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state at one log point: a version of each image, and the details that they refer to, which their store retains
- * until the snapshot is closed. Thread-safe unless a method says otherwise. Reading needs {@link #isReady}.
+ * until {@link #releaseDetails} or {@link #close}. Thread-safe unless a method says otherwise. Reading needs {@link #isReady}.
  */
 public final class Snapshot implements AutoCloseable {
     /** A transfer waits for the hashes, and the workers need the other cores. */
@@ -27,20 +27,21 @@ public final class Snapshot implements AutoCloseable {
     private final int formatVersion;
     private final Executor core;
     private final Executor background;
-    private final Runnable closeListener;
+    private final Runnable detailsReleaser;
     private final AtomicReferenceArray<@Nullable ImageVersion> versions = new AtomicReferenceArray<>(Partition.COUNT);
     private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final AtomicBoolean areDetailsReleased = new AtomicBoolean();
     private final List<Runnable> readyCallbacks = new ArrayList<>();
     private int remainingHashTaskCount = HASH_TASK_COUNT;
     private volatile boolean isReady;
 
-    /** Is called by an engine. {@code closeListener} runs once, on the thread that closes the snapshot. */
-    public Snapshot(LogPoint point, int formatVersion, Executor core, Executor background, Runnable closeListener) {
+    /** Is called by an engine. {@code detailsReleaser} runs once, on the thread that releases the details. */
+    public Snapshot(LogPoint point, int formatVersion, Executor core, Executor background, Runnable detailsReleaser) {
         this.point = point;
         this.formatVersion = formatVersion;
         this.core = core;
         this.background = background;
-        this.closeListener = closeListener;
+        this.detailsReleaser = detailsReleaser;
     }
 
     public LogPoint getPoint() {
@@ -102,8 +103,24 @@ public final class Snapshot implements AutoCloseable {
         scratch.forEachSegment(segment -> stateMachine.listDetails(segment, consumer));
     }
 
+    /** Passes the details that any partition refers to. */
+    public void listDetails(StateMachine stateMachine, DetailsConsumer consumer) {
+        try (Partition scratch = new Partition(0)) {
+            for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
+                listDetails(partitionNumber, stateMachine, scratch, consumer);
+            }
+        }
+    }
+
     public boolean isClosed() {
         return isClosed.get();
+    }
+
+    /** Lets the store drop the details that only this snapshot refers to. The images stay readable. */
+    public void releaseDetails() {
+        if (!areDetailsReleased.getAndSet(true)) {
+            detailsReleaser.run();
+        }
     }
 
     /** Closes all versions, in a background task. Reads in progress on other threads complete or throw. */
@@ -115,7 +132,7 @@ public final class Snapshot implements AutoCloseable {
                     closeVersion(partitionNumber);
                 }
             });
-            closeListener.run();
+            releaseDetails();
         }
     }
 

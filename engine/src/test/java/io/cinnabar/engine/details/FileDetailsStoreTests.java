@@ -12,6 +12,7 @@ import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
 import io.cinnabar.storage.checkpoint.Extent;
 import io.cinnabar.storage.checkpoint.StoreSettings;
+import io.cinnabar.storage.checkpoint.VerifiedRecords;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import java.util.ArrayDeque;
@@ -202,7 +203,7 @@ class FileDetailsStoreTests {
         addRecords(details, Arrays.copyOfRange(IDS, 100, 200));
         try (CheckpointWriter writer = store.createWriter(Checkpoint.createEmpty(), createPoint(POSITION), 1)) {
             details.addTo(writer);
-            writer.saveProgress();
+            writer.saveProgress(writer.getPoint());
         }
         addRecords(details, Arrays.copyOfRange(IDS, 200, 300));
         disk.losePower();
@@ -225,7 +226,7 @@ class FileDetailsStoreTests {
         CompletableFuture<?> answered = details.read(3, new byte[1000], 0, createBytes(3).length);
         CompletableFuture<?> unanswered = details.read(6, new byte[1000], 0, createBytes(6).length);
         byte[] records = encodeRecords(3);
-        details.answerReads(records, 0, records.length);
+        details.answerReads(VerifiedRecords.verifyRange(records, 0, records.length));
         assertThat(answered).isCompleted();
         assertThat(selectMissing(details, new long[] {3})).containsExactly(3);
         details.close();

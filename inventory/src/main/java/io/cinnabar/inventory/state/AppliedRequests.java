@@ -2,15 +2,48 @@ package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.image.Image;
+import io.cinnabar.protocol.inventory.ImportFence;
 
 /**
- * The accepted requests that neither a booking id nor a version keeps from applying again once their result is gone. Each
- * of their departures has a hash of them among its {@link UsedIds}.
+ * What the declared departures keep of accepted requests with a caller's key. Each has one of the {@link RequestRecords}.
+ * One that neither a booking id nor a version guards also has a hash among the {@link UsedIds}, which holds cannot overwrite.
  */
 public final class AppliedRequests {
     private final DeclaredDepartures departures = new DeclaredDepartures();
 
-    public boolean contains(ExecutionContext context, int keyCount, long hashHigh, long hashLow) {
+    public KeyUse findKeyUse(ExecutionContext context, int keyCount, long idHigh, long idLow, long fingerprint) {
+        departures.bind(context, keyCount);
+        KeyUse use = KeyUse.NONE;
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            use = use.combineWith(findUseOnDeparture(keyIndex, idHigh, idLow, fingerprint));
+        }
+        return use;
+    }
+
+    /** Returns a bit for each key index whose departure shows {@link KeyUse#OTHER_SALE}. */
+    public int findOtherSaleMask(ExecutionContext context, int keyCount, long idHigh, long idLow, long fingerprint) {
+        departures.bind(context, keyCount);
+        int keyMask = 0;
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            if (findUseOnDeparture(keyIndex, idHigh, idLow, fingerprint) == KeyUse.OTHER_SALE) {
+                keyMask |= 1 << keyIndex;
+            }
+        }
+        return keyMask;
+    }
+
+    /** Follows the execution of the request. If {@code isBookingId}, it created a booking with its request id. */
+    public void addRecords(
+            ExecutionContext context, int keyCount, long idHigh, long idLow, long fingerprint, boolean isBookingId) {
+        departures.bind(context, keyCount);
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            if (hasDepartureRoot(keyIndex)) {
+                departures.get(keyIndex).requests.addRecord(idHigh, idLow, fingerprint, isBookingId);
+            }
+        }
+    }
+
+    public boolean containsUsedId(ExecutionContext context, int keyCount, long hashHigh, long hashLow) {
         departures.bind(context, keyCount);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             StoredDeparture departure = departures.get(keyIndex);
@@ -23,7 +56,7 @@ public final class AppliedRequests {
     }
 
     /** Follows the execution of the request. Extensions can be as many as holds, so they must not overwrite purchases. */
-    public void add(ExecutionContext context, int keyCount, long hashHigh, long hashLow, boolean isExtension) {
+    public void addUsedId(ExecutionContext context, int keyCount, long hashHigh, long hashLow, boolean isExtension) {
         departures.bind(context, keyCount);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             StoredDeparture departure = departures.get(keyIndex);
@@ -36,5 +69,16 @@ public final class AppliedRequests {
                 departure.usedIds.addPurchase(hashHigh, hashLow, 0);
             }
         }
+    }
+
+    private KeyUse findUseOnDeparture(int keyIndex, long idHigh, long idLow, long fingerprint) {
+        return hasDepartureRoot(keyIndex)
+                ? departures.get(keyIndex).requests.findUse(idHigh, idLow, fingerprint)
+                : KeyUse.NONE;
+    }
+
+    private boolean hasDepartureRoot(int keyIndex) {
+        StoredDeparture departure = departures.get(keyIndex);
+        return departure.root != Image.NULL && departure.key != ImportFence.SEGMENT_KEY;
     }
 }

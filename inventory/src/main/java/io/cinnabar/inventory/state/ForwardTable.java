@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
  *
  * <pre>
  * block       0 the pool, 12 i32 the slot index after the last eviction or 0, 16 i64 when a sweep next scans the table,
- *             24, 40 and 56 the ring of purchases, 44 and 60 the frozen ring
+ *             24, 40 and 56 the ring of purchases, 44 and 60 the frozen ring, 32 and 36 the {@link RequestRecords}
  * </pre>
  */
 final class ForwardTable {

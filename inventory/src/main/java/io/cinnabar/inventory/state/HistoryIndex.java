@@ -1,11 +1,12 @@
 package io.cinnabar.inventory.state;
 
 /**
- * The one index of a departure's {@link UsedIds} and {@link ForwardTable}. A value is the offset of a used id, or that of
- * a forward plus {@link #FORWARD_FLAG}.
+ * The one index of a departure's {@link UsedIds} and {@link ForwardTable}. A value is the offset of a used id, that of
+ * a forward plus {@link #FORWARD_FLAG}, or that of one of the {@link RequestRecords} plus {@link #REQUEST_FLAG}.
  */
 final class HistoryIndex {
     static final int FORWARD_FLAG = 1;
+    static final int REQUEST_FLAG = 2;
 
     private final HashIndex index = new HashIndex(RootLayout.HISTORY_INDEX_NUMBER);
     private final StoredDeparture departure;

@@ -27,9 +27,8 @@ import java.util.stream.IntStream;
  * @param hasSharedIdLookups a lookup can ignore the results of other requests, and finds those of release 0.1
  * @param matchesCallsByPosition calls with a repeated stop code match only after the same stops
  * @param hasAcceptanceMarkers retries of release 0.1 are matched by markers and by the fingerprint in a probe
+ * @param findsFormerResults a keyed request adopts the result that release 0.1 stored for its command
  * @param recordsRequestKeys every accepted request with a caller's key leaves a record with its whole fingerprint
- * @param keepsExchangeStations a station that an exchange omits is always that of the replaced line
- * @param evaluatesPreconditions commands can carry preconditions on their departure or booking
  * @param hasImportRecords imports store feed records and departure records
  */
 public record Rules(
@@ -52,9 +51,8 @@ public record Rules(
         boolean hasSharedIdLookups,
         boolean matchesCallsByPosition,
         boolean hasAcceptanceMarkers,
+        boolean findsFormerResults,
         boolean recordsRequestKeys,
-        boolean keepsExchangeStations,
-        boolean evaluatesPreconditions,
         boolean hasImportRecords) {
     private static final Rules[] BY_VERSION = IntStream.rangeClosed(FormatVersion.V1, FormatVersion.CURRENT)
             .mapToObj(Rules::resolveRules)
@@ -88,10 +86,9 @@ public record Rules(
                 /* recordsUnguardedRequests= */ version >= FormatVersion.V5,
                 /* hasSharedIdLookups= */ version >= FormatVersion.V5,
                 /* matchesCallsByPosition= */ version >= FormatVersion.V6,
-                /* hasAcceptanceMarkers= */ version >= FormatVersion.V6,
+                /* hasAcceptanceMarkers= */ version == FormatVersion.V6,
+                /* findsFormerResults= */ version <= FormatVersion.V6,
                 /* recordsRequestKeys= */ version >= FormatVersion.V7,
-                /* keepsExchangeStations= */ version >= FormatVersion.V7,
-                /* evaluatesPreconditions= */ version >= FormatVersion.V7,
                 /* hasImportRecords= */ version >= FormatVersion.V7);
     }
 }

@@ -23,6 +23,7 @@ public final class StoredDeparture {
     final int keyIndex;
 
     final UsedIds usedIds;
+    final RequestRecords requests;
     final ForwardTable forwards;
 
     Image image = NO_IMAGE;
@@ -46,6 +47,7 @@ public final class StoredDeparture {
     StoredDeparture(int keyIndex, Scratch scratch) {
         this.keyIndex = keyIndex;
         usedIds = new UsedIds(this, historyIndex);
+        requests = new RequestRecords(this, historyIndex);
         forwards = new ForwardTable(this, historyIndex);
         seats = new SeatMatrix(this, header, scratch);
         bookings = new BookingTable(this, scratch);

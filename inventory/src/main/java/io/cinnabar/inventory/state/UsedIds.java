@@ -51,8 +51,9 @@ final class UsedIds {
         return KeyedHash.permuteKey(entry & ~COUNT_MASK);
     }
 
+    /** Includes the {@link RequestRecords}, as {@link #clear} and {@link #addAllTo} do. */
     int getCount() {
-        return getRingCount(departure.root) + getPurchaseCount() + getFrozenCount();
+        return getRingCount(departure.root) + getPurchaseCount() + getFrozenCount() + departure.requests.getCount();
     }
 
     /** Returns the highest number of other departures in an entry for the id, or {@link #NOT_FOUND}. */
@@ -65,7 +66,7 @@ final class UsedIds {
         int otherKeyCount = NOT_FOUND;
         // The maximum does not depend on the order of the index, which differs between replicas.
         for (int value = index.findFirst(hashEntry(fingerprint)); value != HashIndex.END; value = index.findNext()) {
-            if ((value & HistoryIndex.FORWARD_FLAG) == 0) {
+            if ((value & (HistoryIndex.FORWARD_FLAG | HistoryIndex.REQUEST_FLAG)) == 0) {
                 long entry = departure.image.getLong(value);
                 if ((entry & ~COUNT_MASK) == fingerprint) {
                     otherKeyCount = Math.max(otherKeyCount, (int) (entry & COUNT_MASK));
@@ -101,6 +102,7 @@ final class UsedIds {
         if (getFrozenCount() > 0) {
             clearRing(getFrozenRing());
         }
+        departure.requests.clear();
         historyIndex.drop();
     }
 
@@ -112,6 +114,7 @@ final class UsedIds {
         if (getFrozenCount() > 0) {
             indexRing(getFrozenRing(), index);
         }
+        departure.requests.addAllTo(index);
     }
 
     /** Freezes the first ring if it is full, and flags it if it is then empty. No entry moves, so the index stays valid. */

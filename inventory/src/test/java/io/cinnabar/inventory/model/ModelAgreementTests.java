@@ -17,6 +17,7 @@ import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.TaggedDeparture;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -149,6 +150,12 @@ class ModelAgreementTests {
                     && rejection.cause() == Cause.BOOKED_SEAT_AFFECTED) {
                 // The manual leaves open which of the affected bookings is named.
                 result = new Result.Rejected<>(new Rejection(rejection.cause(), rejection.lineIndex(), null, 0));
+            }
+            if (result instanceof Result.Accepted<?>(TaggedDeparture tagged)) {
+                assertThat(model.recordTag(tagged.departure().definition().id(), tagged.tag()))
+                        .as("seed=%d", seed)
+                        .isTrue();
+                result = new Result.Accepted<>(new TaggedDeparture(0, tagged.departure()));
             }
             return new Reply(code, result);
         }

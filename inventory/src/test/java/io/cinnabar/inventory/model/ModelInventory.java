@@ -25,6 +25,7 @@ import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.ManifestPage;
+import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection;
@@ -32,6 +33,7 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
+import io.cinnabar.protocol.inventory.TaggedDeparture;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,6 +63,12 @@ final class ModelInventory {
     private final ModelHistory history = new ModelHistory();
     private ImportFence fence = ImportFence.INITIAL;
     private long now;
+
+    /** What each tag that the state machine has returned stands for. */
+    private final Map<Long, List<?>> contentsByTag = new HashMap<>();
+
+    private final Map<List<?>, Long> tagsByContent = new HashMap<>();
+    private final Map<DepartureId, Long> lastTags = new HashMap<>();
 
     void advanceTime(long logTime) {
         now = logTime;
@@ -101,9 +110,55 @@ final class ModelInventory {
         return change;
     }
 
+    /** The manual leaves a tag's value open. Returns whether equal departures, and only those, have had equal tags. */
+    boolean recordTag(DepartureId id, long tag) {
+        List<?> content = listTaggedContent(getDeparture(id));
+        lastTags.put(id, tag);
+        return contentsByTag.computeIfAbsent(tag, _ -> content).equals(content)
+                && tagsByContent.computeIfAbsent(content, _ -> tag) == tag;
+    }
+
+    long getLastTag(DepartureId id) {
+        return lastTags.getOrDefault(id, 0L);
+    }
+
+    private List<?> listTaggedContent(ModelDeparture departure) {
+        return List.of(
+                departure.definition,
+                departure.status,
+                departure.delayMinutes,
+                Set.copyOf(departure.blockedSeats),
+                departure.isSalesOpen(now));
+    }
+
+    private Object applyConditional(Command.Conditional conditional) {
+        Optional<ModelDeparture> departure = findDeparture(conditional.departure());
+        rejectIf(
+                departure.isEmpty() && !(conditional.command() instanceof Command.LoadDeparture),
+                Cause.DEPARTURE_NOT_FOUND);
+        Predicate<Precondition.Tags> matches = tags -> departure.isPresent()
+                && (tags.isAny()
+                        || tags.values().stream()
+                                .map(contentsByTag::get)
+                                .anyMatch(listTaggedContent(departure.get())::equals));
+        Precondition condition = conditional.precondition();
+        rejectIf(condition.ifMatch() != null && !matches.test(condition.ifMatch()), Cause.PRECONDITION_FAILED);
+        rejectIf(condition.ifNoneMatch() != null && matches.test(condition.ifNoneMatch()), Cause.PRECONDITION_FAILED);
+        rejectIf(
+                condition.salesOpen() != null
+                        && !condition
+                                .salesOpen()
+                                .equals(departure
+                                        .map(found -> found.isSalesOpen(now))
+                                        .orElse(true)),
+                Cause.SALES_OPEN_MISMATCH);
+        return applyCommand(conditional.command());
+    }
+
     private Object applyCommand(Command<?> command) {
         return switch (command) {
             case Command.FencedImport fenced -> applyFenced(fenced);
+            case Command.Conditional conditional -> applyConditional(conditional);
             case Command.Hold hold -> createBooking(hold, booking -> booking.setExpiry(now, hold.holdMillis()));
             case Command.Buy buy -> createBooking(buy, booking -> booking.purchase(buy.details()));
             case Command.EraseDetails erase
@@ -135,6 +190,7 @@ final class ModelInventory {
             case Query.GetManifest get -> readManifest(get);
             case Query.GetSummaries get -> listSummaries(get.departures());
             case Query.ListDepartures list -> listDepartures(list);
+            case Query.GetTaggedDeparture get -> new TaggedDeparture(0, readDeparture(getDeparture(get.departure())));
             case Query.GetDeparture get -> readDeparture(getDeparture(get.departure()));
         });
     }

@@ -13,6 +13,7 @@ import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.Stop;
@@ -80,6 +81,14 @@ final class OperationGenerator {
     Command<?> createCommand() {
         if (isChosen(12)) {
             Command.DepartureCommand command = createDepartureCommand(chooseOne(departures));
+            if (command.getOpcode().canBeConditional() && isChosen(30)) {
+                return new Command.Conditional(
+                        new Precondition(
+                                createTags(command.departure(), 60),
+                                createTags(command.departure(), 20),
+                                isChosen(80) ? null : isChosen(70)),
+                        command);
+            }
             return command.getOpcode().canBeFenced() && isChosen(50) ? addFence(command) : command;
         }
         Optional<ModelBooking> booking = chooseBooking();
@@ -128,9 +137,22 @@ final class OperationGenerator {
                         isChosen(60) ? null : chooseOne(bookingIds),
                         1 + random.nextInt(12),
                         isChosen(50));
-            case 3 -> new Query.GetDeparture(chooseOne(departures));
+            case 3 ->
+                isChosen(30)
+                        ? new Query.GetDeparture(chooseOne(departures))
+                        : new Query.GetTaggedDeparture(chooseOne(departures));
             default -> new Query.GetBooking(createReference(chooseBooking()));
         };
+    }
+
+    private Precondition.Tags createTags(DepartureId departure, int percent) {
+        if (!isChosen(percent)) {
+            return null;
+        }
+        return isChosen(20)
+                ? Precondition.Tags.ANY
+                : new Precondition.Tags(
+                        false, List.of(model.getLastTag(chooseOne(departures)), model.getLastTag(departure)));
     }
 
     private Command<?> addFence(Command.DepartureCommand command) {

@@ -2,44 +2,14 @@ package io.cinnabar.inventory.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinnabar.engine.FormatVersion;
-import io.cinnabar.engine.partition.State;
-import io.cinnabar.protocol.inventory.Coach;
-import io.cinnabar.protocol.inventory.DepartureDefinition;
-import io.cinnabar.protocol.inventory.DepartureId;
-import io.cinnabar.protocol.inventory.DepartureState;
-import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.Limits;
-import io.cinnabar.protocol.inventory.Stop;
 import java.time.Duration;
-import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ForwardTableTests {
-    private static final long START_TIME = 1_800_000_000_000L;
-    private static final DepartureDefinition DEFINITION = new DepartureDefinition(
-            new DepartureId("A", LocalDate.of(2100, 1, 1)),
-            List.of(new Stop("A", "A"), new Stop("B", "B")),
-            List.of(Coach.createNumbered("1", "standard", 4)));
-
-    private final State state = new State();
-    private final StoredDeparture departure = new StoredDeparture();
+class ForwardTableTests extends StoredDepartureTestBase {
     private final BookingDraft booking = new BookingDraft();
-
-    @BeforeEach
-    void loadDeparture() {
-        setTime(START_TIME);
-        departure.writeDefinition(DEFINITION, new DepartureState(Status.OPEN, DEFINITION.computeHash()));
-    }
-
-    @AfterEach
-    void closeState() {
-        state.close();
-    }
 
     @Test
     void fullTableEvictsOneForwardForEachNewOne() {
@@ -74,10 +44,6 @@ class ForwardTableTests {
         setTime(departure.logTime + Duration.ofDays(1).toMillis());
         departure.forwards.sweep();
         assertThat(departure.image.getUsedBytes()).isEqualTo(emptyBytes);
-    }
-
-    private void setTime(long logTime) {
-        departure.bind(state.getSegment(DEFINITION.id().getSegmentKey()), logTime, FormatVersion.CURRENT);
     }
 
     private void writeForward(int id) {

@@ -7,7 +7,8 @@ import io.cinnabar.protocol.ByteWriter;
  * A request to one replica, which starts the action and answers at once with its {@link ReplicaStatus}. The caller
  * polls the status to see the effect.
  *
- * @param argument the target replica id of {@link Action#TRANSFER_LEADERSHIP}, where 0 lets the leader choose
+ * @param argument the target replica id of {@link Action#TRANSFER_LEADERSHIP}, where 0 lets the leader choose, or the
+ *     id of the file for {@link Action#VERIFY_DETAILS}
  */
 public record AdminRequest(Action action, int argument) {
     public static final AdminRequest GET_STATUS = new AdminRequest(Action.GET_STATUS, 0);
@@ -21,14 +22,22 @@ public record AdminRequest(Action action, int argument) {
         COMPUTE_DIGEST,
         /** Makes every replica store a checkpoint at one position. */
         CHECKPOINT,
-        TRANSFER_LEADERSHIP
+        TRANSFER_LEADERSHIP,
+        /** Makes the replica read one file of details, and repair it if it is damaged. */
+        VERIFY_DETAILS
     }
 
     public static AdminRequest decode(ByteReader reader) {
-        return new AdminRequest(reader.readEnum(Action.values()), reader.readUnsignedByte());
+        Action action = reader.readEnum(Action.values());
+        return new AdminRequest(action, action == Action.VERIFY_DETAILS ? reader.readInt() : reader.readUnsignedByte());
     }
 
     public void encode(ByteWriter writer) {
-        writer.writeEnum(action).writeByte(argument);
+        writer.writeEnum(action);
+        if (action == Action.VERIFY_DETAILS) {
+            writer.writeInt(argument);
+        } else {
+            writer.writeByte(argument);
+        }
     }
 }

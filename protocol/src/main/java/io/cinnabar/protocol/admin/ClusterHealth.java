@@ -106,7 +106,7 @@ public record ClusterHealth(
                 && !clusterSales.isOperational()) {
             warnings.add(
                     ("Replica %d has damaged files and no state. Start each replica that is down. If its vote was forced"
-                                    + " and no recovery then makes progress, see --discard-gap under \"After losing a majority of the disks\" in docs/operations.md.")
+                                    + " and no recovery then makes progress, stop all replicas and run `cinnabar salvage`, as docs/operations.md describes.")
                             .formatted(status.replicaId()));
         }
         if (health.isAtMemoryLimit()) {

@@ -347,6 +347,25 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         }
     }
 
+    /** Executes an operator's {@code command} only if its departure satisfies {@code precondition}. */
+    record Conditional(Precondition precondition, DepartureCommand command) implements DepartureCommand {
+        public Conditional {
+            if (!command.getOpcode().canBeConditional()) {
+                throw new IllegalArgumentException("opcode=%s takes no precondition".formatted(command.getOpcode()));
+            }
+        }
+
+        @Override
+        public DepartureId departure() {
+            return command.departure();
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.CONDITIONAL;
+        }
+    }
+
     /** Sets how late the train runs. Each stop stays on sale, and the departure exists, for that much longer. */
     record SetDelay(DepartureId departure, int delayMinutes) implements DepartureCommand {
         public SetDelay {

@@ -1,8 +1,7 @@
 package io.cinnabar.protocol.inventory;
 
 import io.cinnabar.protocol.ByteReader;
-import io.cinnabar.protocol.ResultCode;
-import java.util.ArrayList;
+import io.cinnabar.protocol.ScanPage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +19,10 @@ public record DeparturePage(
     static DeparturePage read(ByteReader reader) {
         boolean hasNextPage = reader.readBoolean();
         long nextKey = reader.readLong();
-        List<DepartureSummary> departures = new ArrayList<>();
-        while (reader.getRemaining() > 0) {
-            int length = reader.readInt();
-            ByteReader row = new ByteReader(reader.getArray(), reader.skip(length), length);
-            ResultCode.read(row);
-            if (row.readBoolean()) {
-                departures.add(DepartureSummary.read(row, true));
-            }
-        }
-        return new DeparturePage(List.copyOf(departures), hasNextPage ? nextKey : null);
+        return new DeparturePage(ScanPage.readRows(reader, DeparturePage::readSegment), hasNextPage ? nextKey : null);
+    }
+
+    static List<DepartureSummary> readSegment(ByteReader reader) {
+        return reader.readBoolean() ? List.of(DepartureSummary.read(reader, true)) : List.of();
     }
 }

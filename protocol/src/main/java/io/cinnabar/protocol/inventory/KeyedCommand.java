@@ -9,7 +9,6 @@ import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Varints;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * keys    the home segment, then those of the command
- * body    u8 marker, i32 fingerprint, bool isLongLived, bool hasCommand, the command's envelope or a result
+ * body    u8 marker, i32 checksum, bool isLongLived, bool hasCommand, i32 extension if the marker has one,
+ *         the command's envelope or a result
  * result  string message, then a command's result, with a {@link DescribedReceipt} in place of a {@link Receipt}
  * </pre>
  *
@@ -33,22 +33,24 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
     public static final byte MARKER = -1;
 
     /**
-     * The wrapped envelope has the request id under which release 0.1 sent that command alone. A result that is stored for
-     * it becomes the request's, and the command is not executed.
+     * A {@link Request#createProbe probe}. Up to format version 6, the markers -2 to -4 also find a result of release 0.1
+     * under the wrapped envelope's request id; -2 is otherwise {@link #MARKER}.
      */
-    public static final byte FORMER_ID_MARKER = -2;
-
-    /** Is {@link #FORMER_ID_MARKER} for a {@link Request#createProbe probe}, whose result is empty if it finds none. */
     public static final byte PROBE_MARKER = -3;
 
-    /** Is {@link #FORMER_ID_MARKER}, but never executes the command. The result is empty if release 0.1 stored none. */
+    /** Gets the request's stored result, or else an empty one. Only clients of release 0.2.0 send it. */
     public static final byte FORMER_RESULT_MARKER = -4;
+
+    /** Is {@link #MARKER} for a fingerprint with an {@link CommandFingerprints extension}. */
+    public static final byte EXTENDED_MARKER = -5;
+
+    public static final byte EXTENDED_PROBE_MARKER = -6;
 
     // Offsets in the body.
     public static final int FINGERPRINT_OFFSET = 1;
     public static final int LONG_LIVED_OFFSET = 5;
     public static final int HAS_COMMAND_OFFSET = 6;
-    public static final int CONTENT_OFFSET = 7;
+    public static final int EXTENSION_OFFSET = 7;
 
     /**
      * At {@link #LONG_LIVED_OFFSET}, in a lookup under a request id that other callers may have used. It ignores their
@@ -56,24 +58,24 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
      */
     public static final byte SHARED_ID_LOOKUP = 2;
 
-    /** In the wrapped envelope's deadline field, whose low 32 bits are then the fingerprint of a probe's whole command. */
+    /** In format version 6, in the wrapped deadline field, whose low 32 bits are then the fingerprint of a probe's whole command. */
     public static final long FORMER_FINGERPRINT_FLAG = 1L << 32;
 
-    /** In the wrapped envelope's deadline field: {@link FormerId#isLowHalfUnique}. */
+    /** In format version 6, in the wrapped deadline field: no other request id has this one's low half. */
     public static final long UNIQUE_LOW_HALF_FLAG = 1L << 33;
 
     public static final int MAX_MESSAGE_LENGTH = 1000;
 
+    /**
+     * The message of a rejection that a lookup can neither store nor attribute to an applied request. It is no result, and the
+     * request's outcome is unknown. Only an attempt with an extension gets it.
+     */
+    public static final String UNSTORED_REJECTION_MESSAGE =
+            "the state is at its memory limit, so the result cannot be stored";
+
     // These constants locate stored results, so they cannot change.
     private static final long FIRST_HOME_SEGMENT_KEY = 0x4B45_5953_0000_0000L;
     private static final int HOME_SEGMENT_COUNT = 256;
-
-    /**
-     * The request id under which release 0.1 would send a command.
-     *
-     * @param isLowHalfUnique whether no other request has the low half of {@code id}, which depends on no definition
-     */
-    public record FormerId(UUID id, boolean isLowHalfUnique) {}
 
     /**
      * What all attempts at one request have in common.
@@ -82,42 +84,26 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
      * @param isLongLived whether to keep the result beyond the deadline, because the request can be repeated days later
      * @param valueDecoder {@link DescribedReceipt#read} for a booking command, otherwise {@link Change#read}
      */
-    public record Request<T>(int fingerprint, boolean isLongLived, Function<ByteReader, T> valueDecoder) {
-        public static Request<DescribedReceipt> forBooking(int fingerprint, boolean isLongLived) {
+    public record Request<T>(long fingerprint, boolean isLongLived, Function<ByteReader, T> valueDecoder) {
+        public static Request<DescribedReceipt> forBooking(long fingerprint, boolean isLongLived) {
             return new Request<>(fingerprint, isLongLived, DescribedReceipt::read);
         }
 
-        public static Request<Change> forDeparture(int fingerprint, boolean isLongLived) {
+        public static Request<Change> forDeparture(long fingerprint, boolean isLongLived) {
             return new Request<>(fingerprint, isLongLived, Change::read);
         }
 
         /** Returns an attempt that executes {@code command}, unless the request has a result. */
         public KeyedCommand<T> createExecution(Command<?> command) {
-            return new KeyedCommand<>(this, MARKER, command, null, 0, new byte[0]);
-        }
-
-        /** Is {@link #createExecution(Command)}, but also finds a result that release 0.1 stored under {@code formerId}. */
-        public KeyedCommand<T> createExecution(Command<?> command, FormerId formerId) {
-            return new KeyedCommand<>(this, FORMER_ID_MARKER, command, formerId, 0, new byte[0]);
+            return new KeyedCommand<>(this, /* isProbe= */ false, command, new byte[0]);
         }
 
         /**
-         * Returns an attempt that never executes {@code command}, and so sends only {@code withoutDetails}. It gets the
-         * request's result, that of release 0.1, a rejection that the booking's id, reference, version or status causes, or else nothing.
+         * Returns an attempt that never executes its command, which therefore needs no details. It gets the request's result,
+         * a rejection that the booking's id, reference, version or status causes, or else nothing.
          */
-        public Operation<Optional<Outcome<T>>> createProbe(
-                Command<?> command, Command<?> withoutDetails, FormerId formerId) {
-            ByteWriter envelope = new ByteWriter();
-            command.encode(envelope, 0, formerId.id.getLeastSignificantBits(), 0);
-            long fingerprintField = FORMER_FINGERPRINT_FLAG
-                    | Integer.toUnsignedLong(CommandFingerprints.computeFingerprint(envelope.getArray(), 0));
-            return new Probe<>(
-                    new KeyedCommand<>(this, PROBE_MARKER, withoutDetails, formerId, fingerprintField, new byte[0]));
-        }
-
-        /** Returns an attempt that gets the request's result, or that of {@code command} in release 0.1, or else nothing. */
-        public Operation<Optional<Outcome<T>>> createFormerResultLookup(Command<?> command, FormerId formerId) {
-            return new Probe<>(new KeyedCommand<>(this, FORMER_RESULT_MARKER, command, formerId, 0, new byte[0]));
+        public Operation<Optional<Outcome<T>>> createProbe(Command<?> withoutDetails) {
+            return new Probe<>(new KeyedCommand<>(this, /* isProbe= */ true, withoutDetails, new byte[0]));
         }
 
         /** Returns an attempt that makes {@code rejection} the request's result, unless it has one. */
@@ -132,7 +118,7 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
                 reference.write(result);
                 Varints.write(result, rejection.currentVersion());
             }
-            return new KeyedCommand<>(this, MARKER, null, null, 0, result.finish());
+            return new KeyedCommand<>(this, /* isProbe= */ false, null, result.finish());
         }
     }
 
@@ -159,24 +145,30 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
     private final Request<T> request;
     private final byte marker;
     private final @Nullable Command<?> command;
-    private final @Nullable FormerId formerId;
-    private final long wrappedDeadlineField;
     private final byte[] rejection;
 
-    private KeyedCommand(
-            Request<T> request,
-            byte marker,
-            @Nullable Command<?> command,
-            @Nullable FormerId formerId,
-            long fingerprintField,
-            byte[] rejection) {
+    private KeyedCommand(Request<T> request, boolean isProbe, @Nullable Command<?> command, byte[] rejection) {
         this.request = request;
-        this.marker = marker;
+        if (CommandFingerprints.getExtension(request.fingerprint) == 0) {
+            this.marker = isProbe ? PROBE_MARKER : MARKER;
+        } else {
+            this.marker = isProbe ? EXTENDED_PROBE_MARKER : EXTENDED_MARKER;
+        }
         this.command = command;
-        this.formerId = formerId;
-        this.wrappedDeadlineField =
-                fingerprintField | (formerId != null && formerId.isLowHalfUnique ? UNIQUE_LOW_HALF_FLAG : 0);
         this.rejection = rejection;
+    }
+
+    public static boolean isProbeMarker(byte marker) {
+        return marker == PROBE_MARKER || marker == EXTENDED_PROBE_MARKER;
+    }
+
+    public static boolean hasExtension(byte marker) {
+        return marker == EXTENDED_MARKER || marker == EXTENDED_PROBE_MARKER;
+    }
+
+    /** Returns the offset in the body of the wrapped envelope or the result. */
+    public static int getContentOffset(byte marker) {
+        return EXTENSION_OFFSET + (hasExtension(marker) ? Integer.BYTES : 0);
     }
 
     public static long getResultSegmentKey(long requestIdHigh, long requestIdLow) {
@@ -201,12 +193,7 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
         int commandKeyCount = 0;
         if (command != null) {
             ByteWriter envelope = new ByteWriter();
-            UUID commandId = formerId != null ? formerId.id : new UUID(requestIdHigh, requestIdLow);
-            command.encode(
-                    envelope,
-                    commandId.getMostSignificantBits(),
-                    commandId.getLeastSignificantBits(),
-                    wrappedDeadlineField);
+            command.encode(envelope, requestIdHigh, requestIdLow, 0);
             content = envelope.finish();
             commandKeyCount = Envelope.getKeyCount(content, 0);
         }
@@ -218,10 +205,13 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
         }
         Envelope.writeCommandFields(writer, offset, requestIdHigh, requestIdLow, deadline);
         writer.writeByte(marker)
-                .writeInt(request.fingerprint)
+                .writeInt((int) request.fingerprint)
                 .writeBoolean(request.isLongLived)
-                .writeBoolean(command != null)
-                .writeBytes(content);
+                .writeBoolean(command != null);
+        if (hasExtension(marker)) {
+            writer.writeInt(CommandFingerprints.getExtension(request.fingerprint));
+        }
+        writer.writeBytes(content);
         Envelope.end(writer, offset);
     }
 

@@ -30,7 +30,10 @@ public enum Opcode {
     SUSPEND_DEPARTURE(Kind.ADMIN_COMMAND),
     FENCED_IMPORT(Kind.ADMIN_COMMAND),
     GET_IMPORT_FENCE(Kind.QUERY),
-    GET_SUMMARIES(Kind.QUERY);
+    GET_SUMMARIES(Kind.QUERY),
+    SCAN_DEPARTURES(Kind.QUERY),
+    CONDITIONAL(Kind.ADMIN_COMMAND),
+    GET_TAGGED_DEPARTURE(Kind.QUERY);
 
     private enum Kind {
         SELL_COMMAND,
@@ -65,6 +68,15 @@ public enum Opcode {
     /** Returns whether a {@link Command.FencedImport} can wrap the command. */
     public boolean canBeFenced() {
         return this == IMPORT_DEPARTURE || this == REPLACE_DEPARTURE || this == SUSPEND_DEPARTURE;
+    }
+
+    /** Returns whether a {@link Command.Conditional} can wrap the command. */
+    public boolean canBeConditional() {
+        return switch (this) {
+            case LOAD_DEPARTURE, SET_SALES_OPEN, SET_SEATS_BLOCKED, SET_DELAY, RETIRE_DEPARTURE, RETIRE_WITH_BOOKINGS ->
+                true;
+            default -> false;
+        };
     }
 
     public boolean isAdministrative() {

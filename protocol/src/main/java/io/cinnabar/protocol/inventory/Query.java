@@ -133,6 +133,19 @@ public sealed interface Query<T> extends Operation<Result<T>> {
         }
     }
 
+    /** Is {@link GetDeparture}, with the tag for a {@link Precondition}. */
+    record GetTaggedDeparture(DepartureId departure) implements Query<TaggedDeparture> {
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            Envelope.end(writer, beginEnvelope(writer, departure, Envelope.ALL_PARTS, Opcode.GET_TAGGED_DEPARTURE));
+        }
+
+        @Override
+        public Result<TaggedDeparture> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, TaggedDeparture::read);
+        }
+    }
+
     /**
      * Reads one page of the departures that match {@code filter}, at one log position. The order is arbitrary but
      * fixed, so a departure that exists throughout is on exactly one page, whichever replicas answer.

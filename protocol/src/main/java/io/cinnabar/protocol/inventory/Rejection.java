@@ -52,7 +52,9 @@ public record Rejection(
         BOOKING_ENDED(
                 "the booking with this id was cancelled, was released or has expired, or it left its departures too long ago to be traced"),
         BOOKING_MOVED("the booking with this id has moved to other departures"),
-        CONCURRENT_IMPORT("another import has changed departures since this one compared them");
+        CONCURRENT_IMPORT("another import has changed departures since this one compared them"),
+        PRECONDITION_FAILED("the departure has changed since it was read, or does not satisfy the precondition"),
+        SALES_OPEN_MISMATCH("sales_open differs from the departure's; a definition does not open or close sales");
 
         private final String description;
 
@@ -79,8 +81,8 @@ public record Rejection(
         }
 
         /**
-         * Returns the cause that a client of release 0.1.x decodes instead, which has the same fields. If that is another
-         * cause, this one follows at the end of a command's result, where such a client ignores it.
+         * Returns the cause that is encoded first, and determines the fields. If that is another cause, this one follows at the
+         * end of a command's result. Stored results have this encoding.
          */
         public Cause getBaseCause() {
             return switch (this) {

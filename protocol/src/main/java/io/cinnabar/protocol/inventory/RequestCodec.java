@@ -28,6 +28,7 @@ import java.util.Set;
  * RETIRE_WITH_BOOKINGS  varint confirmedBookingCount
  * REPLACE_DEPARTURE  source, expected state, bool requiresEmpty, u8 count, u8 new stop indexes plus 1, definition
  * SUSPEND_DEPARTURE  source, expected state, bool requiresEmpty
+ * CONDITIONAL        precondition, the body of a command
  * FENCED_IMPORT      i64 importId, expected fence, the body of a command; the second key is the fence's
  *
  * lines    u8 count; each: u8 flags and key index, i32 definitionHash if flagged, u8 fromStop, u8 toStop,
@@ -80,6 +81,11 @@ final class RequestCodec {
                 Command.FencedImport fenced = (Command.FencedImport) command;
                 fenced.expectedFence().write(writer.writeLong(fenced.importId()));
                 writeBody(writer, fenced.command(), keys);
+            }
+            case CONDITIONAL -> {
+                Command.Conditional conditional = (Command.Conditional) command;
+                conditional.precondition().write(writer);
+                writeBody(writer, conditional.command(), keys);
             }
             case SET_DELAY -> Varints.write(writer, ((Command.SetDelay) command).delayMinutes());
             case RETIRE_WITH_BOOKINGS ->

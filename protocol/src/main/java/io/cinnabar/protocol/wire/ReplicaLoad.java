@@ -19,9 +19,7 @@ public record ReplicaLoad(boolean isLeader, int activeClientCount, boolean isLog
 
     public static ReplicaLoad decode(byte[] payload) {
         ByteReader reader = new ByteReader(payload);
-        // Release 0.1 neither sends nor reads the last field.
-        return new ReplicaLoad(
-                reader.readBoolean(), reader.readUnsignedShort(), reader.getRemaining() > 0 && reader.readBoolean());
+        return new ReplicaLoad(reader.readBoolean(), reader.readUnsignedShort(), reader.readBoolean());
     }
 
     public byte[] encode() {

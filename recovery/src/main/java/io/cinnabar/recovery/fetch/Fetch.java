@@ -2,7 +2,6 @@ package io.cinnabar.recovery.fetch;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.recovery.message.Query;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request's worth of work. It may be sent several times, but only one response is processed at a time. */
@@ -23,9 +22,9 @@ public interface Fetch {
      */
     Runnable process(ByteReader body);
 
-    /** Returns the fetches that replace this one after a refusal, or none if it is to be repeated as a whole. */
-    default List<Fetch> splitFetch() {
-        return List.of();
+    /** Follows the completion of a response from {@code source}. Returns whether work is left for another request. */
+    default boolean continueAfter(Source source) {
+        return false;
     }
 
     /** Produces work on the core thread. */

@@ -6,7 +6,6 @@ import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
-import io.cinnabar.recovery.RejoinReport;
 import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message.FetchRefusal;
 import io.cinnabar.recovery.message.Message.FetchRequest;
@@ -35,16 +34,22 @@ public final class FetchScheduler {
 
     private final RecoveryContext context;
     private final SourceSet sources;
-    private final RejoinReport report;
+    private final ResponseListener responseListener;
     private final Map<Long, Request> requestsById = new LinkedHashMap<>();
     private final ArrayDeque<Job> retryQueue = new ArrayDeque<>();
 
     private int processingCount;
 
-    public FetchScheduler(RecoveryContext context, SourceSet sources, RejoinReport report) {
+    /** Counts the responses. */
+    @FunctionalInterface
+    public interface ResponseListener {
+        void onResponse(int peerId, int byteCount);
+    }
+
+    public FetchScheduler(RecoveryContext context, SourceSet sources, ResponseListener responseListener) {
         this.context = context;
         this.sources = sources;
-        this.report = report;
+        this.responseListener = responseListener;
     }
 
     /** Sends requests until the windows are full or no work is left. The suppliers are in order of priority. */
@@ -90,6 +95,7 @@ public final class FetchScheduler {
 
     /** Moves the peer's work to the others at once. */
     public void handleDisconnection(int peerId) {
+        sources.get(peerId).clearStatus();
         sources.get(peerId).clearFailures();
         for (Request request : requestsById.values()) {
             if (request.isInFlight && request.source.getPeerId() == peerId) {
@@ -102,7 +108,7 @@ public final class FetchScheduler {
         Request request = removeRequest(peerId, refusal.requestId());
         if (request != null && request.isInFlight) {
             request.source.recordFailure(context.getNanos(), PROBE_INTERVAL_NANOS);
-            splitJob(request.job);
+
             abandon(request);
         }
     }
@@ -115,11 +121,11 @@ public final class FetchScheduler {
         if (request.isInFlight) {
             request.source.recordRequestEnd();
         }
-        report.recordResponse(peerId, response.getLength());
+        responseListener.onResponse(peerId, response.getLength());
         long latencyNanos = context.getNanos() - request.sentNanos;
         Job job = request.job;
         if (job.isObsolete()) {
-            request.source.recordResponse(request.job.query, response.getLength(), 0, latencyNanos);
+            request.source.recordResponse(request.query, response.getLength(), 0, latencyNanos);
             return;
         }
         job.isAnswered = true;
@@ -133,10 +139,13 @@ public final class FetchScheduler {
             Runnable fetchCompletion = request.job.fetch.process(response.openBody());
             completion = () -> {
                 request.source.recordResponse(
-                        request.job.query, response.getLength(), response.getCommitIndex(), latencyNanos);
+                        request.query, response.getLength(), response.getCommitIndex(), latencyNanos);
                 sources.observeTerm(response.getTerm());
                 if (!request.job.fetch.isCancelled()) {
                     fetchCompletion.run();
+                    if (request.job.fetch.continueAfter(request.source)) {
+                        retry(new Job(request.job.fetch));
+                    }
                 }
             };
         } catch (MalformedMessageException e) {
@@ -157,15 +166,6 @@ public final class FetchScheduler {
     private @Nullable Request removeRequest(int peerId, long requestId) {
         Request request = requestsById.get(requestId);
         return request != null && request.source.getPeerId() == peerId ? requestsById.remove(requestId) : null;
-    }
-
-    /** No source may have all of the work, although each part is on some source. */
-    private void splitJob(Job job) {
-        if (!job.isObsolete()) {
-            List<Fetch> parts = job.fetch.splitFetch();
-            job.isAnswered = !parts.isEmpty();
-            parts.forEach(part -> retryQueue.add(new Job(part)));
-        }
     }
 
     private void abandon(Request request) {
@@ -202,19 +202,19 @@ public final class FetchScheduler {
     private void sendRequest(Job job, Source source, long nowNanos) {
         long requestId = context.createId();
         int streamIndex = source.recordRequest();
-        requestsById.put(requestId, new Request(job, source, nowNanos));
-        byte[] message = MessageCodec.encode(new FetchRequest(requestId, streamIndex, job.query));
+        Request request = new Request(job, source, nowNanos);
+        requestsById.put(requestId, request);
+        byte[] message = MessageCodec.encode(new FetchRequest(requestId, streamIndex, request.query));
         context.host().sendBulk(source.getPeerId(), streamIndex, message);
     }
 
     private static final class Job {
         private final Fetch fetch;
-        private final Query query;
+
         private boolean isAnswered;
 
         Job(Fetch fetch) {
             this.fetch = fetch;
-            query = fetch.getQuery();
         }
 
         boolean isObsolete() {
@@ -224,12 +224,14 @@ public final class FetchScheduler {
 
     private static final class Request {
         private final Job job;
+        private final Query query;
         private final Source source;
         private final long sentNanos;
         private boolean isInFlight = true;
 
         Request(Job job, Source source, long sentNanos) {
             this.job = job;
+            query = job.fetch.getQuery();
             this.source = source;
             this.sentNanos = sentNanos;
         }

@@ -81,6 +81,10 @@ public final class Source {
         return status != null && status.firstIndex() <= index && index <= commitIndex;
     }
 
+    public boolean canServeDetails() {
+        return status != null && status.canServeDetails();
+    }
+
     /** Returns the number of failures since the peer last delivered a response or was unreachable. */
     public int getFailureCount() {
         return failureCount;

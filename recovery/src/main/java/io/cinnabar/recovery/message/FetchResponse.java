@@ -12,10 +12,13 @@ import io.cinnabar.protocol.MalformedMessageException;
 public final class FetchResponse {
     private static final int FIELD_BYTES = 3 * Long.BYTES;
 
+    /** The size of a response without a body. */
+    static final int MIN_BYTES = Frame.HEADER_BYTES + FIELD_BYTES + Frame.CHECKSUM_BYTES;
+
     private final byte[] frame;
 
     public FetchResponse(byte[] frame) {
-        if (frame.length < Frame.HEADER_BYTES + FIELD_BYTES + Frame.CHECKSUM_BYTES) {
+        if (frame.length < MIN_BYTES) {
             throw new MalformedMessageException("a response of length=%d is truncated".formatted(frame.length));
         }
         this.frame = frame;

@@ -11,7 +11,7 @@ final class Frame {
     static final int HEADER_BYTES = 2;
     static final int CHECKSUM_BYTES = Integer.BYTES;
 
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final Type[] TYPES = Type.values();
 
     /** Ordinals are sent, so constants may only be appended. */

@@ -2,12 +2,13 @@ package io.cinnabar.recovery.message;
 
 import io.cinnabar.storage.LogPoint;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The small messages of recovery. Any may be lost, repeated or reordered. See also {@link FetchResponse}. */
 public sealed interface Message {
     /**
-     * Asks what the peer has, and leases its log from {@code nextIndex} on.
+     * Asks what the peer has, and leases its log from {@code nextIndex} on, unless that is {@code Long.MAX_VALUE}.
      *
      * @param isCatchingUp whether the sender takes no entries from the leader, and so needs no payloads
      * @param base the checkpoint that a transfer would start from, or null unless the sender is choosing its route
@@ -38,7 +39,8 @@ public sealed interface Message {
             long logEntryCount,
             long missingStateBytes,
             boolean isCompleteCopy,
-            boolean canServeSnapshot)
+            boolean canServeSnapshot,
+            boolean canServeDetails)
             implements Message {}
 
     /** Is answered by a {@link FetchResponse} on bulk stream {@code streamIndex}, or by a {@link FetchRefusal}. */
@@ -58,8 +60,14 @@ public sealed interface Message {
 
     record LeaseRelease(long sessionId) implements Message {}
 
-    /** The peer holds its state at {@code point}. {@code images} is empty if the renewal did not need it. */
-    record LeaseOffer(long sessionId, long term, LogPoint point, long digest, ImageList images) implements Message {}
+    /**
+     * The peer holds its images at {@code point}. {@code images} and {@code termEnds} are empty if the renewal needed no
+     * list of images.
+     *
+     * @param termEnds the last point of each recent term in the peer's log
+     */
+    record LeaseOffer(long sessionId, long term, LogPoint point, long digest, ImageList images, List<LogPoint> termEnds)
+            implements Message {}
 
     record LeaseDenial(long sessionId) implements Message {}
 }

@@ -59,7 +59,8 @@ public final class MessageCodec {
                         .writeLong(response.logEntryCount())
                         .writeLong(response.missingStateBytes())
                         .writeBoolean(response.isCompleteCopy())
-                        .writeBoolean(response.canServeSnapshot());
+                        .writeBoolean(response.canServeSnapshot())
+                        .writeBoolean(response.canServeDetails());
             case FetchRequest request -> {
                 Frame.begin(writer, Frame.Type.FETCH_REQUEST)
                         .writeLong(request.requestId())
@@ -83,6 +84,7 @@ public final class MessageCodec {
                         .writeLong(offer.term());
                 offer.point().encode(writer);
                 offer.images().encode(writer.writeLong(offer.digest()));
+                writer.writeList(offer.termEnds(), LogPoint::encode);
             }
             case LeaseDenial denial ->
                 Frame.begin(writer, Frame.Type.LEASE_DENIAL).writeLong(denial.sessionId());
@@ -110,6 +112,7 @@ public final class MessageCodec {
                         readIndex(reader),
                         readIndex(reader),
                         reader.readBoolean(),
+                        reader.readBoolean(),
                         reader.readBoolean());
             case FETCH_REQUEST -> new FetchRequest(reader.readLong(), reader.readUnsignedByte(), decodeQuery(reader));
             case FETCH_RESPONSE -> throw new MalformedMessageException("a response is not a small message");
@@ -127,7 +130,8 @@ public final class MessageCodec {
                         readIndex(reader),
                         LogPoint.decode(reader),
                         reader.readLong(),
-                        ImageList.decode(reader));
+                        ImageList.decode(reader),
+                        reader.readList(LogPoint::decode));
             case LEASE_DENIAL -> new LeaseDenial(reader.readLong());
         };
         reader.requireEnd();
@@ -148,10 +152,10 @@ public final class MessageCodec {
                         .writeLong(lines.baseIndex() - ImageVersion.NO_BASE)
                         .writeInt(lines.fromLine())
                         .writeInt(lines.lineCount());
-            case DetailsQuery details ->
-                encodeIds(
-                        details.ids().array(),
-                        writer.writeEnum(QueryType.DETAILS).writeLong(details.snapshotIndex()));
+            case DetailsQuery details -> {
+                details.statePoint().encode(writer.writeEnum(QueryType.DETAILS));
+                encodeIds(details.ids().array(), writer);
+            }
         }
     }
 
@@ -165,19 +169,19 @@ public final class MessageCodec {
                         readIndex(reader) + ImageVersion.NO_BASE,
                         readInt(reader, 0, Image.MAX_LENGTH / Image.LINE_BYTES),
                         readInt(reader, 1, LinesQuery.MAX_LINE_COUNT));
-            case DETAILS -> new DetailsQuery(readIndex(reader), LongBuffer.wrap(decodeIds(reader)));
+            case DETAILS -> new DetailsQuery(LogPoint.decode(reader), LongBuffer.wrap(decodeIds(reader)));
         };
     }
 
     /** Writes the differences between the ids, which mostly take one byte. */
-    private static void encodeIds(long[] ids, ByteWriter writer) {
+    static void encodeIds(long[] ids, ByteWriter writer) {
         writer.writeInt(ids.length);
         for (int index = 0; index < ids.length; index++) {
             Varints.write(writer, ids[index] - (index == 0 ? 0 : ids[index - 1]));
         }
     }
 
-    private static long[] decodeIds(ByteReader reader) {
+    static long[] decodeIds(ByteReader reader) {
         long[] ids = new long[reader.readCount(1)];
         for (int index = 0; index < ids.length; index++) {
             long previousId = index == 0 ? 0 : ids[index - 1];

@@ -2,6 +2,7 @@ package io.cinnabar.recovery.message;
 
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.image.LineChunks;
+import io.cinnabar.storage.LogPoint;
 import java.nio.LongBuffer;
 
 /** What a {@link Message.FetchRequest} asks for, and the format of the response's body. */
@@ -12,10 +13,8 @@ public sealed interface Query {
     /** The body is one or more consecutive encoded entries from {@code firstIndex} on. */
     record LogQuery(long firstIndex, long lastIndex, int maxBytes) implements Query {}
 
-    /** A query of the snapshot at {@link #snapshotIndex}. */
-    sealed interface SnapshotQuery extends Query {
-        long snapshotIndex();
-    }
+    /** A query of a part of the state. */
+    sealed interface SnapshotQuery extends Query {}
 
     /**
      * The body is a {@link LineChunks chunk} with the lines of a range that changed after {@code baseIndex}, which may
@@ -26,6 +25,11 @@ public sealed interface Query {
         public static final int MAX_LINE_COUNT = MAX_RESPONSE_BYTES / ImageVersion.MIN_CHUNK_BYTES;
     }
 
-    /** The body is the stored records of all these details. {@code ids} wraps a whole array, which ascends. */
-    record DetailsQuery(long snapshotIndex, LongBuffer ids) implements SnapshotQuery {}
+    /**
+     * Needs no lease, since details never change. The body is a {@link DetailsResponse}.
+     *
+     * @param statePoint where the requester's state is, which identifies the log that the ids belong to
+     * @param ids wraps a whole array, which ascends
+     */
+    record DetailsQuery(LogPoint statePoint, LongBuffer ids) implements SnapshotQuery {}
 }

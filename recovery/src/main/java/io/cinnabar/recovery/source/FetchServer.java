@@ -4,6 +4,7 @@ import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.MAX_WINDOW;
 import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
+import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.image.Image;
@@ -12,12 +13,14 @@ import io.cinnabar.engine.image.VersionClosedException;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.recovery.RecoveryContext;
+import io.cinnabar.recovery.StateHistory;
+import io.cinnabar.recovery.StateView;
+import io.cinnabar.recovery.message.DetailsResponse;
 import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message.FetchRefusal;
 import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.Message.StatusRequest;
 import io.cinnabar.recovery.message.Message.StatusResponse;
-import io.cinnabar.recovery.message.Query;
 import io.cinnabar.recovery.message.Query.DetailsQuery;
 import io.cinnabar.recovery.message.Query.LinesQuery;
 import io.cinnabar.recovery.message.Query.LogQuery;
@@ -35,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves committed entries and leased snapshots to recovering peers, at the rate that its {@link Pacer} allows.
+ * Serves committed entries, leased images and details to recovering peers, at the rate that its {@link Pacer} allows.
  * Confined to the core thread; responses are built and sent on background threads.
  */
 public final class FetchServer {
@@ -55,6 +58,7 @@ public final class FetchServer {
     private long tickNanos;
     private long pacedNanos;
     private long sentBytes;
+    private long detailsNanos;
 
     private record QueuedRequest(int peerId, FetchRequest request) {}
 
@@ -70,7 +74,7 @@ public final class FetchServer {
             firstIndex = request.nextIndex();
             isCatchingUp = request.isCatchingUp();
             renewalNanos = nowNanos;
-            // The index stays during a transfer, which gives up its snapshot when it stalls.
+            // The index stays while a transfer fetches images, and it gives up its snapshot when it stalls.
             if (firstIndex > highestFirstIndex || hasSnapshot) {
                 highestFirstIndex = firstIndex;
                 progressNanos = nowNanos;
@@ -86,14 +90,18 @@ public final class FetchServer {
         this.context = context;
         this.snapshotLeases = snapshotLeases;
         tickNanos = context.getNanos();
+        detailsNanos = tickNanos - RESPONSE_TIMEOUT_NANOS;
     }
 
     /** Tells the peer what this replica has, and keeps the log that it needs until it falls silent or stalls. */
     public void handleStatusRequest(
             int peerId, StatusRequest request, boolean canServeLog, boolean isCompleteCopy, boolean canServeState) {
-        logLeasesByPeerId
-                .computeIfAbsent(peerId, _ -> new LogLease())
-                .renew(request, snapshotLeases.isHeldFor(peerId), context.getNanos());
+        if (request.nextIndex() != Long.MAX_VALUE) {
+            logLeasesByPeerId
+                    .computeIfAbsent(peerId, _ -> new LogLease())
+                    .renew(request, snapshotLeases.isHeldFor(peerId), context.getNanos());
+        }
+        boolean canServeDetails = canServeDetails();
         Log log = context.log();
         long firstIndex = log.getFirstIndex();
         long commitIndex = canServeLog ? log.getLastReadableIndex() : 0;
@@ -111,7 +119,8 @@ public final class FetchServer {
                         entryCount,
                         missingStateBytes,
                         isCompleteCopy,
-                        canServeState));
+                        canServeState,
+                        canServeDetails));
         if (canServeState && request.base() != null) {
             measureMissingState(request.base(), logBytes, responder);
         } else {
@@ -139,6 +148,11 @@ public final class FetchServer {
         return lease != null
                 && lease.isCatchingUp
                 && context.getNanos() - lease.renewalNanos <= 2 * PROBE_INTERVAL_NANOS;
+    }
+
+    /** Returns whether a peer holds a lease on the images, or has just received details. */
+    public boolean isServingState() {
+        return !snapshotLeases.isEmpty() || context.getNanos() - detailsNanos < RESPONSE_TIMEOUT_NANOS;
     }
 
     /** Returns the first entry that a recovering peer needs, or {@code Long.MAX_VALUE}. */
@@ -198,11 +212,7 @@ public final class FetchServer {
                     Snapshot snapshot = snapshotLeases.findSnapshot(queued.peerId(), query.snapshotIndex());
                     startTask(queued, body -> snapshot != null && encodeLines(snapshot, query, body));
                 }
-                case DetailsQuery query -> {
-                    boolean isLeased = snapshotLeases.findSnapshot(queued.peerId(), query.snapshotIndex()) != null;
-                    FileDetailsStore details = isLeased ? context.host().getDetails() : null;
-                    startTask(queued, body -> details != null && encodeDetails(details, query, body));
-                }
+                case DetailsQuery query -> startTask(queued, createDetailsEncoder(query));
             }
         }
     }
@@ -232,8 +242,9 @@ public final class FetchServer {
         if (isServed) {
             sentBytes += buffer.getLength();
             pacer.recordSent(buffer.getLength());
-            if (!(queued.request().query() instanceof LogQuery)) {
-                snapshotLeases.recordActivity();
+            if (queued.request().query() instanceof DetailsQuery
+                    && buffer.getLength() > DetailsResponse.EMPTY_MESSAGE_BYTES) {
+                recordDetailsProgress(queued.peerId());
             }
         } else {
             refuse(queued.peerId(), queued.request());
@@ -267,13 +278,29 @@ public final class FetchServer {
         }
     }
 
-    private static boolean encodeDetails(FileDetailsStore details, DetailsQuery query, ByteWriter body) {
-        long[] ids = query.ids().array();
-        try {
-            return details.readRecords(ids, 0, ids.length, Query.MAX_RESPONSE_BYTES, body) == ids.length;
-        } catch (DamagedFileException e) {
-            // The store has reported it, and this replica repairs itself.
-            return false;
+    private Predicate<ByteWriter> createDetailsEncoder(DetailsQuery query) {
+        if (!canServeDetails() || !context.host().getHistory().isSameLog(query.statePoint())) {
+            return _ -> false;
+        }
+        FileDetailsStore details = context.host().getDetails();
+        StateHistory history = context.host().getHistory();
+        return body -> {
+            DetailsResponse.encode(details, history::getLastPoint, query.ids().array(), body);
+            return true;
+        };
+    }
+
+    /** Details never change, so a state that lags or has a gap serves them too. */
+    private boolean canServeDetails() {
+        StateView state = context.host().getStateView();
+        return state.origin() == StateView.Origin.CHECKPOINT && state.appliedIndex() > 0;
+    }
+
+    private void recordDetailsProgress(int peerId) {
+        detailsNanos = context.getNanos();
+        LogLease lease = logLeasesByPeerId.get(peerId);
+        if (lease != null) {
+            lease.progressNanos = detailsNanos;
         }
     }
 

@@ -1,8 +1,8 @@
 package io.cinnabar.recovery.source;
 
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
-import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
 
+import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The snapshots that this replica holds for recovering peers. A marker may be of a session that ended long ago, so its
+ * The images that this replica holds for recovering peers, without their details. A marker may be of a session that ended long ago, so its
  * lease replaces the peer's previous one only once the peer renews it; a peer thus has at most two. Confined to the
  * core thread.
  */
@@ -34,29 +34,20 @@ public final class SnapshotLeases {
     /** The undo logs of an ended lease are freed in the background, and until then must not end the next one too. */
     private static final long UNDO_RELEASE_NANOS = 250_000_000;
 
-    /** Well below the timeout after which a stalled transfer begins again with a new lease. */
-    private static final long IDLE_NANOS = MAX_STALL_NANOS / 4;
-
     private final RecoveryContext context;
     private final Supplier<@Nullable Snapshot> snapshotOpener;
 
     /** In log order. */
     private final List<Lease> leases = new ArrayList<>();
 
-    private LeaseLimits limits = LeaseLimits.NONE;
+    private long availableUndoBytes = Long.MAX_VALUE;
     private long nextUndoCheckNanos;
-    private long activityNanos;
-    private long lastHeldNanos;
-
-    /** Whether a lease has replaced an idle one. Idleness alone may only mean that a slow link drains the responses. */
-    private boolean hasStalled;
 
     /** @param snapshotOpener opens a snapshot at the last dispatched entry, or returns null if it cannot be served */
     public SnapshotLeases(RecoveryContext context, Supplier<@Nullable Snapshot> snapshotOpener) {
         this.context = context;
         this.snapshotOpener = snapshotOpener;
         nextUndoCheckNanos = context.getNanos();
-        lastHeldNanos = nextUndoCheckNanos - LEASE_NANOS;
     }
 
     public void handleMarker(LogEntry entry) {
@@ -83,9 +74,12 @@ public final class SnapshotLeases {
         Lease lease = new Lease(peerId, sessionId, snapshot);
         closeLeases(other -> other.peerId == peerId && !other.isRenewed);
         leases.add(lease);
-        hasStalled = context.getNanos() - lastHeldNanos < LEASE_NANOS && (hasStalled || isIdle());
-        recordActivity();
-        snapshot.whenReady(() -> lease.sendOffer(/* includesImageList= */ true));
+        FileDetailsStore details = context.host().getDetails();
+        snapshot.whenReady(() -> {
+            details.keepBufferedDetails(snapshot.getPoint().position());
+            snapshot.releaseDetails();
+            lease.sendOffer(/* includesImageList= */ true);
+        });
     }
 
     public void renew(int peerId, LeaseRenewal renewal) {
@@ -114,37 +108,21 @@ public final class SnapshotLeases {
         return leases.isEmpty();
     }
 
-    /** Returns whether a lease is held, unless a transfer has stalled and the leases are idle again. */
-    public boolean hasActiveLease() {
-        return !leases.isEmpty() && !(hasStalled && isIdle());
-    }
-
-    private boolean isIdle() {
-        return context.getNanos() - activityNanos >= IDLE_NANOS;
-    }
-
-    void recordActivity() {
-        activityNanos = context.getNanos();
-    }
-
     public void releaseAll() {
         closeLeases(_ -> true);
     }
 
-    public void setLimits(LeaseLimits newLimits) {
-        limits = newLimits;
+    /** Limits the memory for the overwritten lines of all open snapshots. */
+    public void setMaxUndoBytes(long byteCount) {
+        availableUndoBytes = byteCount;
     }
 
     /** Ends the leases that are not renewed, or that cost more than this replica can afford. */
     public void tick() {
         long nowNanos = context.getNanos();
-        if (!leases.isEmpty()) {
-            lastHeldNanos = nowNanos;
-        }
+
         revokeLeases("it was not renewed", lease -> nowNanos - lease.renewalNanos > LEASE_NANOS);
-        revokeLeases(
-                "garbage collection cannot wait longer",
-                lease -> lease.snapshot.getPoint().index() < limits.minSnapshotIndex());
+
         if (!leases.isEmpty() && nowNanos - nextUndoCheckNanos >= 0) {
             limitUndoBytes(nowNanos);
         }
@@ -155,8 +133,8 @@ public final class SnapshotLeases {
         MemoryUsage usage = context.host().getMemoryUsage();
         // A larger state takes longer to send, and a transfer sends its free blocks too.
         long imageBytes = usage.allocatedBytes() - usage.indexBytes() - usage.undoBytes();
-        long maxUndoBytes = Math.min(
-                limits.maxUndoBytes(), Math.max(context.settings().maxSnapshotRetainedBytes(), imageBytes / 2));
+        long maxUndoBytes =
+                Math.min(availableUndoBytes, Math.max(context.settings().maxSnapshotRetainedBytes(), imageBytes / 2));
         if (usage.undoBytes() > maxUndoBytes) {
             nextUndoCheckNanos = nowNanos + UNDO_RELEASE_NANOS;
             revokeLeases(
@@ -240,7 +218,8 @@ public final class SnapshotLeases {
                         context.host().getLogView().term(),
                         snapshot.getPoint(),
                         snapshot.getDigest(),
-                        includesImageList ? ImageList.describeSnapshot(snapshot) : ImageList.EMPTY);
+                        includesImageList ? ImageList.describeSnapshot(snapshot) : ImageList.EMPTY,
+                        includesImageList ? context.host().getHistory().listTermEnds() : List.of());
                 context.sendMessage(peerId, offer);
             }
         }

@@ -1,16 +1,16 @@
 package io.cinnabar.recovery.transfer;
 
+import static io.cinnabar.recovery.RecoverySettings.MAX_WINDOW;
+
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.OmittedDetails;
 import io.cinnabar.engine.details.ReferencedIds;
-import io.cinnabar.protocol.ByteReader;
-import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.recovery.RecoveryContext;
+import io.cinnabar.recovery.fetch.DetailsFetch;
 import io.cinnabar.recovery.fetch.Fetch;
 import io.cinnabar.recovery.fetch.Source;
-import io.cinnabar.recovery.message.Query;
-import io.cinnabar.recovery.message.Query.DetailsQuery;
-import io.cinnabar.storage.checkpoint.DetailsRecords;
-import java.nio.LongBuffer;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.VerifiedRecords;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
@@ -19,21 +19,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the details that the local disk lacks, by ascending id, so that sources read and this replica writes
- * sequentially. Details that a read waits for are also fetched at once, for that read alone. Confined to the core thread.
+ * sequentially. Details that a read waits for are also fetched at once, for that read alone. Those that have been
+ * released since the snapshot may be omitted. Confined to the core thread.
  */
 final class DetailsFetcher implements Fetch.Supplier {
-    /** This many of the largest details fit in a response. */
     private static final int MAX_URGENT_COUNT = 7;
+
+    /** Bounds the memory of the batches that lack a record which no source has supplied yet. */
+    private static final int MAX_FETCHING_BATCH_COUNT = 16 * MAX_WINDOW;
+
+    private static final int MAX_WRITING_BATCH_COUNT = 2 * MAX_WINDOW;
 
     private final RecoveryContext context;
     private final SnapshotFetch.Session session;
     private final FileDetailsStore store;
     private final ReferencedIds needed;
     private final TreeSet<Long> demandedIds = new TreeSet<>();
+
     /** Null until the needed ids are known, and empty after the last. */
     private long @Nullable [] nextBatch;
 
-    private int unstoredBatchCount;
+    private long imageBytes;
+    private int fetchingBatchCount;
+    private int writingBatchCount;
+    private int storedBatchCount;
 
     DetailsFetcher(
             RecoveryContext context, SnapshotFetch.Session session, FileDetailsStore store, ReferencedIds needed) {
@@ -46,7 +55,8 @@ final class DetailsFetcher implements Fetch.Supplier {
     /** Reports that every image is installed, so that the needed ids are known. */
     void start() {
         if (nextBatch == null) {
-            nextBatch = needed.takeIds(context.settings().chunkBytes());
+            imageBytes = context.host().getMemoryUsage().getImageBytes();
+            nextBatch = takeBatch();
         }
     }
 
@@ -55,12 +65,20 @@ final class DetailsFetcher implements Fetch.Supplier {
     }
 
     boolean isComplete() {
-        return nextBatch != null && nextBatch.length == 0 && unstoredBatchCount == 0;
+        return nextBatch != null && nextBatch.length == 0 && fetchingBatchCount + writingBatchCount == 0;
+    }
+
+    int getStoredBatchCount() {
+        return storedBatchCount;
+    }
+
+    long getRemainingBytes() {
+        return needed.getRemainingBytes();
     }
 
     @Nullable
     Fetch pollUrgentFetch(Source source) {
-        if (demandedIds.isEmpty() || !session.isHeldBy(source)) {
+        if (demandedIds.isEmpty() || nextBatch == null || isComplete() || !session.isDetailsSource(source)) {
             return null;
         }
         long[] ids = Stream.generate(demandedIds::removeFirst)
@@ -73,67 +91,84 @@ final class DetailsFetcher implements Fetch.Supplier {
     @Override
     public @Nullable Fetch pollFetch(Source source) {
         long[] ids = nextBatch;
-        if (ids == null || ids.length == 0 || !session.isHeldBy(source)) {
+        if (ids == null
+                || ids.length == 0
+                || fetchingBatchCount >= MAX_FETCHING_BATCH_COUNT
+                || writingBatchCount >= MAX_WRITING_BATCH_COUNT
+                || !session.isDetailsSource(source)) {
             return null;
         }
-        unstoredBatchCount++;
-        nextBatch = needed.takeIds(context.settings().chunkBytes());
+        fetchingBatchCount++;
+        nextBatch = takeBatch();
         return new RecordsFetch(ids, /* isStored= */ true);
     }
 
-    private final class RecordsFetch extends SnapshotFetch {
-        private final long[] ids;
+    private long[] takeBatch() {
+        while (true) {
+            long[] ids = needed.takeIds(context.settings().chunkBytes());
+            long[] liveIds = omitReleasedIds(ids);
+            if (liveIds.length > 0 || ids.length == 0) {
+                return liveIds;
+            }
+        }
+    }
+
+    /** The first omission costs a further checkpoint, so it must save more than that can write. */
+    private long[] omitReleasedIds(long[] ids) {
+        OmittedDetails omitted = store.getOmittedDetails();
+        if (omitted.getPoint().index() == 0 && omitted.getReleasedBytes() <= imageBytes) {
+            return ids;
+        }
+        long[] releasedIds = Arrays.stream(ids).filter(omitted::isReleased).toArray();
+        if (releasedIds.length > 0) {
+            store.omitDetails(releasedIds, context.host().getHistory().getLastPoint());
+        }
+        return DetailsFetch.removeIds(ids, releasedIds);
+    }
+
+    private final class RecordsFetch extends DetailsFetch {
         private final boolean isStored;
 
         RecordsFetch(long[] ids, boolean isStored) {
-            super(session);
-            this.ids = ids;
+            super(context, ids);
             this.isStored = isStored;
         }
 
         @Override
-        public Query getQuery() {
-            return new DetailsQuery(session.getSnapshotIndex(), LongBuffer.wrap(ids));
+        public boolean canUse(Source source) {
+            return super.canUse(source) && session.isDetailsSource(source);
+        }
+
+        /** Once all batches are stored, no read waits, and the omitted ids must not change any more. */
+        @Override
+        public boolean isCancelled() {
+            return session.isEnded() || isComplete();
         }
 
         @Override
-        public List<Fetch> splitFetch() {
-            if (ids.length == 1) {
-                return List.of();
-            }
-            unstoredBatchCount += isStored ? 1 : 0;
-            session.recordSplitFetch();
-            int middleIndex = ids.length / 2;
-            return List.of(
-                    new RecordsFetch(Arrays.copyOfRange(ids, 0, middleIndex), isStored),
-                    new RecordsFetch(Arrays.copyOfRange(ids, middleIndex, ids.length), isStored));
+        protected void onProgress(int recordBytes, long[] releasedIds, LogPoint releasePoint) {
+            session.recordChangedBytes(isStored ? recordBytes : 0);
+            store.omitDetails(releasedIds, releasePoint);
         }
 
         @Override
-        Runnable consume(ByteReader body) {
-            int offset = body.getOffset();
-            int byteCount = body.getRemaining();
-            requireEveryId(body);
-            if (!isStored) {
-                store.answerReads(body.getArray(), offset, byteCount);
-                return () -> {};
+        protected void onComplete(List<VerifiedRecords> recordParts) {
+            session.recordCompletedFetch();
+            fetchingBatchCount -= isStored ? 1 : 0;
+            writingBatchCount++;
+            SnapshotFetch.submitTask(context, session, () -> consumeRecords(VerifiedRecords.mergeParts(recordParts)));
+        }
+
+        private Runnable consumeRecords(VerifiedRecords records) {
+            if (isStored) {
+                store.addRecords(records);
+            } else {
+                store.answerReads(records);
             }
-            store.addRecords(body.getArray(), offset, byteCount);
             return () -> {
-                session.recordChangedBytes(byteCount);
-                unstoredBatchCount--;
+                writingBatchCount--;
+                storedBatchCount += isStored ? 1 : 0;
             };
-        }
-
-        private void requireEveryId(ByteReader body) {
-            for (long id : ids) {
-                int offset = body.skip(DetailsRecords.HEADER_BYTES);
-                if (DetailsRecords.getId(body.getArray(), offset) != id) {
-                    throw new MalformedMessageException("a response lacks the details with id=" + id);
-                }
-                body.skip(DetailsRecords.getLength(body.getArray(), offset));
-            }
-            body.requireEnd();
         }
     }
 }

@@ -41,6 +41,10 @@ final class DigestTally {
         return digestsByPeerId.size() > 1 && findAgreedDigest().isEmpty();
     }
 
+    boolean hasReport(int peerId) {
+        return digestsByPeerId.containsKey(peerId);
+    }
+
     boolean hasReported(int peerId, long digest) {
         Long reportedDigest = digestsByPeerId.get(peerId);
         return reportedDigest != null && reportedDigest == digest;

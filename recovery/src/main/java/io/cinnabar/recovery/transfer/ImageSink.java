@@ -6,9 +6,11 @@ import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.PartitionInstaller;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.recovery.message.ImageList;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
+import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.checkpoint.StoredImage;
 import io.cinnabar.storage.file.DamagedFileException;
 import java.util.ArrayList;
@@ -22,7 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Installs images in the engine, and adds the received lines to the new checkpoint as one more delta. Thread-safe. The
+ * Installs images in the engine, and adds the received lines to the new checkpoint as one more delta, or writes the
+ * image whole if its chain is too long. Thread-safe. The
  * methods block on the disk, and throw {@link DamagedStateException} for an image that does not have its hash.
  */
 final class ImageSink {
@@ -70,7 +73,8 @@ final class ImageSink {
         if (!hasBase) {
             installer.begin(image.partitionNumber(), image.length());
         }
-        writer.begin(image.partitionNumber(), hasBase);
+        boolean isRewritten = hasBase && stored.isChainTooLong();
+        writer.begin(image.partitionNumber(), hasBase && !isRewritten);
         boolean isUnchanged = hasBase && stored.length() == image.length() && stored.hash() == image.hash();
         List<Range> ranges = new ArrayList<>();
         int lineCount = isUnchanged ? 0 : image.length() / Image.LINE_BYTES;
@@ -78,10 +82,10 @@ final class ImageSink {
             ranges.add(new Range(line, Math.min(rangeLines, lineCount - line)));
         }
         if (isUnchanged) {
-            install(image);
+            install(image, isRewritten);
             finish(image);
         }
-        return new Assembly(image, hasBase ? stored.index() : ImageVersion.NO_BASE, ranges);
+        return new Assembly(image, hasBase ? stored.index() : ImageVersion.NO_BASE, ranges, isRewritten);
     }
 
     private boolean tryLoad(ImageList.Entry image, StoredImage stored) {
@@ -94,13 +98,25 @@ final class ImageSink {
         }
     }
 
-    private void install(ImageList.Entry image) {
+    private void install(ImageList.Entry image, boolean isRewritten) {
         StateMachine stateMachine = Objects.requireNonNullElseGet(idleStateMachines.poll(), stateMachines);
-        installer.commit(
-                image.partitionNumber(),
-                image.hash(),
-                partition -> neededDetails.addPartition(partition, stateMachine));
+        installer.commit(image.partitionNumber(), image.hash(), partition -> {
+            neededDetails.addPartition(partition, stateMachine);
+            if (isRewritten) {
+                writeWholeImage(image.partitionNumber(), partition.getImage());
+            }
+        });
         idleStateMachines.add(stateMachine);
+    }
+
+    private void writeWholeImage(int partitionNumber, Image image) {
+        ByteWriter chunk = new ByteWriter();
+        try (ImageVersion version = image.capture(writer.getPoint().index())) {
+            for (int line = 0; line != ImageVersion.END; chunk.truncate(0)) {
+                line = version.copyLines(ImageVersion.NO_BASE, line, StoreSettings.DEFAULT.chunkBytes(), chunk);
+                writer.addChunk(partitionNumber, chunk.getArray(), 0, chunk.getLength());
+            }
+        }
     }
 
     private void finish(ImageList.Entry image) {
@@ -112,13 +128,15 @@ final class ImageSink {
         private final ImageList.Entry image;
         private final long baseIndex;
         private final List<Range> ranges;
+        private final boolean isRewritten;
         private final AtomicInteger unappliedCount;
         private final AtomicInteger unwrittenCount;
 
-        private Assembly(ImageList.Entry image, long baseIndex, List<Range> ranges) {
+        private Assembly(ImageList.Entry image, long baseIndex, List<Range> ranges, boolean isRewritten) {
             this.image = image;
             this.baseIndex = baseIndex;
             this.ranges = ranges;
+            this.isRewritten = isRewritten;
             unappliedCount = new AtomicInteger(ranges.size());
             unwrittenCount = new AtomicInteger(ranges.size());
         }
@@ -142,9 +160,11 @@ final class ImageSink {
         boolean addChunk(byte[] array, int offset, int byteCount) {
             installer.writeLines(image.partitionNumber(), writer.getPoint().index(), array, offset, byteCount);
             if (unappliedCount.decrementAndGet() == 0) {
-                install(image);
+                install(image, isRewritten);
             }
-            writer.addChunk(image.partitionNumber(), array, offset, byteCount);
+            if (!isRewritten) {
+                writer.addChunk(image.partitionNumber(), array, offset, byteCount);
+            }
             boolean isLast = unwrittenCount.decrementAndGet() == 0;
             if (isLast) {
                 finish(image);

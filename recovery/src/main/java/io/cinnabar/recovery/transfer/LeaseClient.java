@@ -7,6 +7,7 @@ import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.RecoveryEffect;
+import io.cinnabar.recovery.StateHistory;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
 import io.cinnabar.recovery.message.ImageList;
@@ -39,6 +40,7 @@ final class LeaseClient {
     private final Map<Integer, Long> offerNanosByPeerId = new TreeMap<>();
     private final Map<Long, ImageList> imagesByDigest = new LinkedHashMap<>();
     private final DigestTally digests = new DigestTally();
+    private final Map<Integer, List<LogPoint>> termEndsByPeerId = new TreeMap<>();
     private @Nullable LogPoint point;
     private long proposalNanos;
     private long renewalNanos;
@@ -71,6 +73,19 @@ final class LeaseClient {
 
     boolean isHeldBy(Source source, long digest) {
         return offerNanosByPeerId.containsKey(source.getPeerId()) && digests.hasReported(source.getPeerId(), digest);
+    }
+
+    /** Returns whether the source has passed the snapshot, and is not known to have had another digest there. */
+    boolean hasPassedSnapshot(Source source, long digest) {
+        return digests.hasReport(source.getPeerId())
+                ? digests.hasReported(source.getPeerId(), digest)
+                : point != null && source.getCommitIndex() >= point.index();
+    }
+
+    /** Returns whether {@code earlierPoint} is known to be of the same log as the snapshot. */
+    boolean isInHistory(LogPoint earlierPoint) {
+        return termEndsByPeerId.values().stream()
+                .anyMatch(termEnds -> StateHistory.containsPoint(termEnds, earlierPoint));
     }
 
     /** Returns whether no peer has held the snapshot for so long that a new session should start. */
@@ -124,6 +139,7 @@ final class LeaseClient {
         firstDigestNanos = digests.getReportCount() == 0 ? lastHeldNanos : firstDigestNanos;
         if (offer.images().computeDigest() == offer.digest()) {
             imagesByDigest.put(offer.digest(), offer.images());
+            termEndsByPeerId.putIfAbsent(peerId, offer.termEnds());
         }
         digests.add(peerId, offer.digest());
         return true;

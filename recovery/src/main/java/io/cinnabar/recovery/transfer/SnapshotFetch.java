@@ -2,6 +2,7 @@ package io.cinnabar.recovery.transfer;
 
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.fetch.Fetch;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.storage.file.StorageException;
@@ -18,12 +19,11 @@ abstract class SnapshotFetch implements Fetch {
 
         boolean isEnded();
 
+        boolean isDetailsSource(Source source);
+
         void recordCompletedFetch();
 
-        /** Reports that two fetches have replaced one. */
-        void recordSplitFetch();
-
-        /** Counts bytes that differed from the local checkpoint. */
+        /** Reports progress, and counts the bytes that differed from the local checkpoint. */
         void recordChangedBytes(long byteCount);
 
         void fail(RuntimeException cause);
@@ -68,5 +68,10 @@ abstract class SnapshotFetch implements Fetch {
         } catch (DamagedStateException | StorageException e) {
             return () -> session.fail(e);
         }
+    }
+
+    /** Is {@link #runGuarded} on a background thread. */
+    static void submitTask(RecoveryContext context, Session session, Task task) {
+        context.background().execute(() -> context.core().execute(runGuarded(session, task)));
     }
 }

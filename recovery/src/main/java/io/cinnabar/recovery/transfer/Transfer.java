@@ -1,9 +1,12 @@
 package io.cinnabar.recovery.transfer;
 
+import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
+
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.ReferencedIds;
 import io.cinnabar.engine.partition.PartitionInstaller;
+import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.RecoveryEffect;
 import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
@@ -16,17 +19,18 @@ import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
-import io.cinnabar.storage.file.StorageException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to replace the state by a snapshot of the peers: lease it, start an engine, fetch the lines that changed,
- * fetch the details that are missing, and commit the checkpoint. Confined to the core thread.
+ * One attempt to replace the state by a snapshot of the peers: lease its images, start an engine, fetch the lines that
+ * changed, end the lease, fetch the details that are missing, and commit the checkpoint. That is of a later state if
+ * details of the snapshot were omitted. Confined to the core thread.
  */
 public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     private final RecoveryContext context;
@@ -40,8 +44,12 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     private Status status = new Fetching();
     private long progressNanos;
     private long saveNanos;
+    private long detailsSourceNanos;
+    private long appliedIndex;
     private int activeFetchCount;
     private boolean isSaving;
+    private boolean hasSavedDetails;
+    private boolean isLeaseReleased;
 
     public sealed interface Status {}
 
@@ -50,7 +58,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     /** The peers are no longer needed, and the checkpoint may be replaced at any moment. */
     public record Committing() implements Status {}
 
-    /** The snapshot is the durable checkpoint. */
+    /** The state at {@code point}, the snapshot or a later one, is the durable checkpoint. */
     public record Committed(LogPoint point) implements Status {}
 
     /**
@@ -67,14 +75,16 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             PartitionInstaller installer,
             FileDetailsStore store,
             CheckpointWriter writer,
+            TransferWriter output,
             ImageFetcher images,
-            DetailsFetcher details) {
+            DetailsFetcher details,
+            DeadDetailsCollector collector) {
         boolean isComplete() {
             return images.isComplete() && details.isComplete();
         }
     }
 
-    /** @param isCheckpointTrusted false if the local checkpoint may be damaged or wrong, so that all bytes are fetched */
+    /** @param isCheckpointTrusted false if the local checkpoint may be damaged or wrong, so that none of it is reused */
     public Transfer(
             RecoveryContext context,
             List<RecoveryEffect> effects,
@@ -92,7 +102,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
 
     /** Returns false if the offered snapshot is not needed. */
     public boolean handleOffer(int peerId, LeaseOffer offer) {
-        boolean isAccepted = isFetching() && leases.acceptOffer(peerId, offer);
+        boolean isAccepted = isFetching() && !isLeaseReleased && leases.acceptOffer(peerId, offer);
         if (isAccepted) {
             report.recordEvent("snapshot_leased");
         }
@@ -124,19 +134,36 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         return leases.findAgreedDigest().isPresent();
     }
 
+    /** Returns about the size of the details that the installed images refer to and that have not been requested. */
+    public long getMissingDetailsBytes() {
+        return download == null ? 0 : download.details().getRemainingBytes();
+    }
+
+    /** Returns whether details have been received and saved, so that the next transfer lacks less. */
+    public boolean hasSavedDetails() {
+        return hasSavedDetails;
+    }
+
     /** Handles timeouts. */
     public void tick() {
         if (!isFetching()) {
             return;
         }
-        leases.tick(download == null ? new BitSet() : download.images().getFinishedPartitions());
-        if (download != null && download.isComplete() && isDigestAgreed()) {
-            return;
+        if (!isLeaseReleased) {
+            leases.tick(download == null ? new BitSet() : download.images().getFinishedPartitions());
+        }
+        boolean isReceived = isLeaseReleased && download != null && download.isComplete();
+        if (!isLeaseReleased || isReceived || sources.getAll().stream().anyMatch(this::isDetailsSource)) {
+            detailsSourceNanos = context.getNanos();
         }
         if (leases.isDisputed()) {
             endWithFailure("the peers' digests differ, and none has a majority", null);
-        } else if (leases.isLost()) {
+        } else if (!isLeaseReleased && leases.isLost()) {
             endWithFailure("no peer holds the snapshot", null);
+        } else if (context.getNanos() - detailsSourceNanos > LEASE_NANOS) {
+            endWithFailure("no peer serves details", null);
+        } else if (isReceived && isSaving) {
+            progressNanos = context.getNanos();
         } else if (context.getNanos() - progressNanos > sources.getMaxStallNanos()) {
             endWithFailure("no peer has sent anything for too long", null);
         } else if (download != null) {
@@ -158,7 +185,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             endWithFailure("most peers report another digest than the first ones did", null);
         } else if (download.installer().getPendingCount() == 0) {
             download.details().start();
-            commitIfComplete(download);
+            advanceDownload(download);
         }
         return status;
     }
@@ -174,7 +201,10 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             return null;
         }
         Fetch fetch = download.images().pollFetch(source);
-        return countFetch(fetch != null ? fetch : download.details().pollFetch(source));
+        return countFetch(
+                fetch != null || download.collector().isFetchingBlocked()
+                        ? fetch
+                        : download.details().pollFetch(source));
     }
 
     /**
@@ -208,12 +238,13 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     }
 
     @Override
-    public void recordSplitFetch() {
-        activeFetchCount++;
+    public boolean isDetailsSource(Source source) {
+        return download != null && source.canServeDetails() && leases.hasPassedSnapshot(source, download.digest());
     }
 
     @Override
     public void recordChangedBytes(long byteCount) {
+        progressNanos = context.getNanos();
         report.recordChangedBytes(byteCount);
     }
 
@@ -238,15 +269,18 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     private void requestEngine(ImageList imageList) {
         Checkpoint base = acquireBase();
         effects.add(new LoadSnapshot(getPoint(), base, this::demandPartition, (installer, store) -> {
-            try (base) {
-                download = startDownload(imageList, base, installer, store);
+            try (base;
+                    Checkpoint baseImages = base.retainImages()) {
+                download = startDownload(imageList, baseImages, installer, store);
             }
         }));
         saveNanos = context.getNanos();
     }
 
     private Checkpoint acquireBase() {
-        return isCheckpointTrusted ? context.store().acquireBase(getPoint()) : Checkpoint.createEmpty();
+        return isCheckpointTrusted
+                ? context.store().acquireBase(getPoint(), leases::isInHistory)
+                : context.store().acquireIndependentBase(getPoint(), leases::isInHistory);
     }
 
     private Download startDownload(
@@ -257,17 +291,21 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         long completePosition = base.getCompletePosition();
         LongPredicate isMissing = store.createMissingFilter();
         ReferencedIds needed = new ReferencedIds(id -> id > completePosition && isMissing.test(id));
+        TransferWriter output =
+                new TransferWriter(context, writer, store, context.host().getHistory());
         return new Download(
                 imageList.computeDigest(),
                 installer,
                 store,
                 writer,
+                output,
                 new ImageFetcher(
                         context,
                         this,
                         new ImageSink(installer, writer, base, needed, context.stateMachines()),
                         imageList),
-                new DetailsFetcher(context, this, store, needed));
+                new DetailsFetcher(context, this, store, needed),
+                new DeadDetailsCollector(context, this, store, output));
     }
 
     private void demandPartition(int partitionNumber) {
@@ -283,26 +321,50 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         }
     }
 
-    private void commitIfComplete(Download current) {
-        if (isStateVerified()) {
+    private void advanceDownload(Download current) {
+        if (isStateVerified() && !isLeaseReleased) {
             report.recordEvent("images_verified");
+            isLeaseReleased = true;
+            leases.release();
         }
         if (current.isComplete()) {
             report.recordEvent("details_received");
         }
-        if (isStateVerified() && current.isComplete()) {
-            // A save that hangs must not keep the peers' snapshots open.
-            status = new Committing();
-            leases.release();
+        if (isLeaseReleased && current.isComplete()) {
             startCommitIfDue(current);
+        } else if (isLeaseReleased && !current.details().isComplete()) {
+            current.collector().poll(current.details().getRemainingBytes());
         }
     }
 
     private void startCommitIfDue(Download current) {
-        if (status instanceof Committing && !isSaving) {
-            LogPoint point = getPoint();
-            context.background().execute(() -> commit(current, point));
+        if (isSaving || current.collector().isTaskRunning()) {
+            return;
         }
+        current.collector().close();
+        long minIndex = current.store().getOmittedDetails().getPoint().index();
+        long newAppliedIndex = context.host().getStateView().appliedIndex();
+        if (minIndex == 0) {
+            status = new Committing();
+            startCommit(getPoint(), () -> current.output().commitSnapshot(current.digest()));
+        } else if (newAppliedIndex >= minIndex) {
+            status = new Committing();
+            report.recordEvent("details_omitted");
+            Snapshot state = context.host().openSnapshot();
+            state.whenReady(() -> startLaterCommit(current, state));
+        } else if (newAppliedIndex > appliedIndex) {
+            appliedIndex = newAppliedIndex;
+            progressNanos = context.getNanos();
+        }
+    }
+
+    private void startLaterCommit(Download current, Snapshot state) {
+        if (isEnded()) {
+            state.close();
+            return;
+        }
+        Checkpoint images = current.writer().acquireImages();
+        startCommit(state.getPoint(), () -> current.output().commitLaterState(images, state));
     }
 
     private void saveProgressIfDue(Download current) {
@@ -310,37 +372,28 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             return;
         }
         isSaving = true;
-        context.background().execute(() -> {
-            try {
-                current.store().addTo(current.writer());
-                current.writer().saveProgress();
-                context.core().execute(() -> {
-                    isSaving = false;
-                    saveNanos = context.getNanos();
-                    startCommitIfDue(current);
-                });
-            } catch (StorageException e) {
-                context.core().execute(() -> fail(e));
-            }
+        boolean isVerified = isStateVerified();
+        boolean hasDetails = current.details().getStoredBatchCount() > 0;
+        SnapshotFetch.submitTask(context, this, () -> {
+            current.output().saveProgress(isVerified);
+            return () -> {
+                isSaving = false;
+                hasSavedDetails = hasDetails;
+                saveNanos = context.getNanos();
+            };
         });
     }
 
-    private void commit(Download current, LogPoint point) {
-        try {
-            current.store().finishReceiving();
-            current.store().addTo(current.writer());
-            boolean isCommitted = current.writer().commit(current.digest());
-            context.core().execute(() -> {
-                if (isCommitted) {
-                    status = new Committed(point);
-                    report.recordEvent("checkpoint_committed");
-                } else {
-                    endWithFailure("the checkpoint store has moved on", null);
-                }
-            });
-        } catch (StorageException e) {
-            context.core().execute(() -> fail(e));
-        }
+    private void startCommit(LogPoint point, BooleanSupplier committer) {
+        SnapshotFetch.submitTask(
+                context,
+                this,
+                () -> committer.getAsBoolean()
+                        ? () -> {
+                            status = new Committed(point);
+                            report.recordEvent("checkpoint_committed");
+                        }
+                        : () -> endWithFailure("the checkpoint store has moved on", null));
     }
 
     private void endWithFailure(String reason, @Nullable RuntimeException cause) {
@@ -348,6 +401,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             status = new Failed(reason, cause, leases.isDisputed());
             leases.release();
             if (download != null) {
+                download.collector().close();
                 download.writer().close();
                 download.store().close();
             }

@@ -21,14 +21,17 @@ class MessageCodecTests {
         return List.of(
                 new Message.StatusRequest(-1, 2, true, null),
                 new Message.StatusRequest(-1, 2, true, new LogPoint(3, 4, 5, 6)),
-                new Message.StatusResponse(1, 2, 3, 4, 5, 6, 7, false, true),
+                new Message.StatusResponse(1, 2, 3, 4, 5, 6, 7, false, true, false),
                 new Message.FetchRequest(1, 2, new Query.LogQuery(3, 4, 5)),
                 new Message.FetchRequest(1, 2, new Query.LinesQuery(3, 4, -1, 6, 7)),
-                new Message.FetchRequest(1, 2, new Query.DetailsQuery(3, LongBuffer.wrap(new long[] {4, 5, 1L << 40}))),
+                new Message.FetchRequest(
+                        1,
+                        2,
+                        new Query.DetailsQuery(new LogPoint(3, 4, 5, 6), LongBuffer.wrap(new long[] {4, 5, 1L << 40}))),
                 new Message.FetchRefusal(1),
                 new Message.LeaseRenewal(1, BitSet.valueOf(new long[] {5, 0, 0, -1}), true, false),
                 new Message.LeaseRelease(1),
-                new Message.LeaseOffer(1, 2, new LogPoint(3, 4, 5, 6), 7, images),
+                new Message.LeaseOffer(1, 2, new LogPoint(3, 4, 5, 6), 7, images, List.of(new LogPoint(1, 2, 3, 4))),
                 new Message.LeaseDenial(1));
     }
 

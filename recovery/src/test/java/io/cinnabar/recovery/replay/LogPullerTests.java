@@ -28,7 +28,7 @@ class LogPullerTests {
     /** The reported mean entry size is that of a quiet period, so each stripe is cut short many times. */
     @Test
     void remaindersOfOversizedStripesStayWithinTheBuffer() {
-        sources.setStatus(2, new StatusResponse(0, 1, 1, LAST_INDEX, 0, LAST_INDEX, 0, true, true), 0);
+        sources.setStatus(2, new StatusResponse(0, 1, 1, LAST_INDEX, 0, LAST_INDEX, 0, true, true, true), 0);
         long receivedCount = 0;
         for (long nextIndex = 1; nextIndex <= LAST_INDEX; ) {
             puller.setRange(nextIndex, LAST_INDEX);

@@ -5,7 +5,6 @@ import io.cinnabar.consensus.Role;
 import io.cinnabar.consensus.VotingState;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.recovery.Recovery;
-import io.cinnabar.recovery.source.LeaseLimits;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.ReplicaObserver;
 import io.cinnabar.replica.ReplicaSettings;
@@ -87,19 +86,14 @@ public final class Maintenance {
         long maxUndoBytes = memoryLimit.computeMaxUndoBytes(usage);
         state.limitUndoBytes(usage, maxUndoBytes);
         boolean isPurgeOverdue = purges.isOverdue(logTime);
-        recovery.setLeaseLimits(new LeaseLimits(
-                maxUndoBytes, isPurgeOverdue || budget.isNearlyFull() ? state.getBlockedCollectionIndex() : 0));
+        recovery.setMaxUndoBytes(maxUndoBytes);
         recovery.setMaxBytesAfterGap(budget.getMaxBytesAfterGap());
         if (applier.isBasedOnCheckpoint()) {
             long retainIndex = isPurgeOverdue ? Long.MAX_VALUE : recovery.getRetainIndex();
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), retainIndex);
         }
-        if (applier.isMigrating()) {
-            // Also on a follower, since a leader with a gap may have no state to convert.
-            markers.proposeCurrentFormat(nowNanos);
-        }
         disk.tick(nowNanos, applier.isCurrent());
-        if (isWriteRefused && !applier.isBasedOnCheckpoint()) {
+        if (isWriteRefused && !applier.isBasedOnCheckpoint() && !recovery.isTransferProgressing()) {
             makeRoomForTransfer(raft, recovery);
         }
         isWriteRefused = false;

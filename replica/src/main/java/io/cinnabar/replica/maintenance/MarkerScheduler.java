@@ -16,8 +16,6 @@ final class MarkerScheduler {
     /** How long a proposed checkpoint marker may take to commit before it is presumed lost. */
     private static final long PROPOSAL_TIMEOUT_MILLIS = 5_000;
 
-    private static final long FORMAT_PROPOSAL_INTERVAL_NANOS = 1_000_000_000;
-
     /** Only a DIGEST entry hashes every byte. A checkpoint's digest covers the writes, and misses a flipped bit. */
     static final long DIGEST_INTERVAL_MILLIS = 60_000;
 
@@ -42,8 +40,6 @@ final class MarkerScheduler {
     private long substituteSweepTime;
     private int dispatchedPartition;
     private long digestTime;
-    private boolean hasProposedFormat;
-    private long formatProposalNanos;
 
     MarkerScheduler(MaintenanceSettings settings, long retentionBytes, BiConsumer<EntryType, byte[]> proposer) {
         this.settings = settings;
@@ -116,15 +112,6 @@ final class MarkerScheduler {
         if (logTime >= proposalExpiryTime && isCheckpointDue(isPeerRecovering)) {
             proposalExpiryTime = logTime + PROPOSAL_TIMEOUT_MILLIS;
             proposer.accept(EntryType.CHECKPOINT, NO_PAYLOAD);
-        }
-    }
-
-    /** Appends an entry of the current format version, at which every replica ends its {@code Migration}. */
-    void proposeCurrentFormat(long nowNanos) {
-        if (!hasProposedFormat || nowNanos - formatProposalNanos >= FORMAT_PROPOSAL_INTERVAL_NANOS) {
-            hasProposedFormat = true;
-            formatProposalNanos = nowNanos;
-            proposer.accept(EntryType.SWEEP, SweepEntry.encode(nextPartition));
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +31,7 @@ public final class ReadPipeline {
     private List<Read> unrequested = new ArrayList<>();
     private long lastRoundId;
     private BooleanSupplier hasDamagedDetails = () -> false;
+    private LongSupplier retryIndex = () -> 0;
 
     public ReadPipeline(RequestSettings settings, LatencyMonitor latencyMonitor) {
         this.settings = settings;
@@ -74,10 +76,12 @@ public final class ReadPipeline {
             if (read.readIndex() > dispatchedIndex || !engine.hasReadCapacity()) {
                 return;
             }
-            RequestGroup group = read.group();
-            int readCount = read.batch().count();
+            ConfirmedRead dispatched = read;
             engine.dispatchReads(
-                    read.batch().envelopes(), 0, readCount, results -> completeReads(group, readCount, results));
+                    read.batch().envelopes(),
+                    0,
+                    read.batch().count(),
+                    results -> completeReads(dispatched, dispatchedIndex, results));
         }
     }
 
@@ -85,14 +89,27 @@ public final class ReadPipeline {
         hasDamagedDetails = check;
     }
 
+    /** Sets the source of the index before which a read may have needed details that a transfer has omitted */
+    public void setRetryIndex(LongSupplier supplier) {
+        retryIndex = supplier;
+    }
+
     /** A sender repeats skipped reads on this replica, but turns to another after a refusal. */
-    private void completeReads(RequestGroup group, int readCount, BatchResults results) {
-        if (hasDamagedDetails.getAsBoolean()
-                && IntStream.range(0, readCount).allMatch(index -> results.getResult(index).length == 0)) {
-            group.refuse(Refusal.RECOVERING);
+    private void completeReads(ConfirmedRead read, long dispatchedIndex, BatchResults results) {
+        long minIndex = retryIndex.getAsLong();
+        if (minIndex > dispatchedIndex && countSkippedReads(results) > 0) {
+            confirmed.add(new ConfirmedRead(minIndex, read.batch(), read.group()));
+        } else if (hasDamagedDetails.getAsBoolean() && countSkippedReads(results) == results.getCount()) {
+            read.group().refuse(Refusal.RECOVERING);
         } else {
-            group.complete(results);
+            read.group().complete(results);
         }
+    }
+
+    private static long countSkippedReads(BatchResults results) {
+        return IntStream.range(0, results.getCount())
+                .filter(index -> results.getResult(index).length == 0)
+                .count();
     }
 
     public void tick(long nowNanos) {

@@ -2,10 +2,10 @@ package io.cinnabar.replica.state;
 
 import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.engine.Engine;
+import io.cinnabar.engine.EntryFormats;
 import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.PayloadCodec;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
-import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.recovery.RecoveryEffect.LoadSnapshot;
 import io.cinnabar.recovery.StateView;
@@ -17,6 +17,7 @@ import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.file.StorageException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +40,6 @@ public final class StateApplier implements AutoCloseable {
     private Origin origin = Origin.NONE;
     private @Nullable EntryFeed feed;
     private @Nullable CheckpointLoader loader;
-
-    /** Takes the entries in place of the engine, which may not have started, while the state has an old format. */
-    private @Nullable MigrationRunner migration;
 
     private boolean isFlushScheduled;
 
@@ -70,8 +68,8 @@ public final class StateApplier implements AutoCloseable {
         this.listener = listener;
     }
 
-    public FileDetailsStore getDetails() {
-        return state.getDetails();
+    public StateHolder getState() {
+        return state;
     }
 
     public Engine getEngine() {
@@ -85,19 +83,12 @@ public final class StateApplier implements AutoCloseable {
 
     /** Returns the time of the last dispatched entry, or of the checkpoint or snapshot that the state started from. */
     public long getLogTime() {
-        return isEngineFed() ? state.getEngine().getDispatchedPoint().logTime() : 0;
+        return feed != null ? state.getEngine().getDispatchedPoint().logTime() : 0;
     }
 
-    /** Returns whether the state waits for the first entry of the current format version, or is being converted. */
-    public boolean isMigrating() {
-        return migration != null;
-    }
-
-    /** A migration counts as a backlog, so that its state is neither served, nor stored, nor compared. */
     public boolean hasLargeBacklog() {
-        return isMigrating()
-                || committedLog.getLeaderCommitIndex() - getDispatchedIndex()
-                        > settings.recovery().maxBacklogEntries();
+        return committedLog.getLeaderCommitIndex() - getDispatchedIndex()
+                > settings.recovery().maxBacklogEntries();
     }
 
     /** Returns whether the state continues the stored checkpoint, so that the log before that is not needed here. */
@@ -116,19 +107,14 @@ public final class StateApplier implements AutoCloseable {
                 origin,
                 feed == null ? 1 : feed.getNextIndex(),
                 feed == null ? 0 : feed.getQueuedBytes(),
-                isEngineFed() ? engine.getAppliedPoint().index() : 0,
-                isMigrating()
-                        || committedLog.getCommitIndex() - getDispatchedIndex()
-                                > settings.recovery().maxBacklogEntries(),
+                feed != null ? engine.getAppliedPoint().index() : 0,
+                committedLog.getCommitIndex() - getDispatchedIndex()
+                        > settings.recovery().maxBacklogEntries(),
                 engine.getPendingPartitionCount(),
-                state.getDetailsDamage() != null);
+                state.needsDetailsRepair());
     }
 
     public void loadCheckpoint() {
-        if (storage.hasOnlyOldCheckpoint()) {
-            startMigration(replaceFeed(Origin.CHECKPOINT, storage.migration().getPoint()));
-            return;
-        }
         try (Checkpoint checkpoint = storage.checkpoints().acquire()) {
             CheckpointLoader newLoader = new CheckpointLoader(
                     checkpoint,
@@ -153,16 +139,12 @@ public final class StateApplier implements AutoCloseable {
     /** Reports that the snapshot from which the state started is now the stored checkpoint. */
     public void onSnapshotStored() {
         origin = Origin.CHECKPOINT;
-        environment.executors().background().execute(storage.migration()::deleteFiles);
     }
 
     /** Stops feeding and storing the state. The loader stays open for the requests that the engine still runs. */
     public void discardState() {
         origin = Origin.NONE;
         state.abandonWork();
-        if (migration != null) {
-            migration.cancel();
-        }
         if (feed != null) {
             feed.closeReader();
         }
@@ -177,7 +159,7 @@ public final class StateApplier implements AutoCloseable {
     }
 
     public void storeCheckpointNow() {
-        if (isEngineFed()) {
+        if (feed != null) {
             state.storeCheckpointNow();
         }
     }
@@ -187,24 +169,22 @@ public final class StateApplier implements AutoCloseable {
         if (feed == null || origin == Origin.NONE) {
             return;
         }
-        if (migration != null) {
-            migration.poll(committedLog.getCommitIndex());
-            return;
-        }
         Engine engine = state.getEngine();
         for (int byteCount = 0; byteCount < MAX_DISPATCH_BYTES; ) {
             LogEntry entry = engine.hasCapacity() ? feed.peekEntry() : null;
             if (entry == null) {
                 return;
             }
-            if (MigrationRunner.hasOldFormat(entry)) {
-                // Versions never decrease along a log, so this is its first entry that changes the state.
-                startMigration(feed);
+            if (EntryFormats.needsConversion(entry)) {
+                // An empty replica can pull these from a peer that has converted them, and needs its state instead.
+                listener.onDamage(
+                        new StorageException("the entry at index=%d is of release 0.1".formatted(entry.index())));
                 return;
             }
             feed.pollEntry();
             LogEntry unpacked = PayloadCodec.unpack(entry);
             listener.dispatch(engine, unpacked);
+            state.getHistory().recordPoint(engine.getDispatchedPoint());
             handleMarker(entry);
             byteCount += unpacked.getEncodedLength();
         }
@@ -219,9 +199,6 @@ public final class StateApplier implements AutoCloseable {
     @Override
     public void close() {
         closeLoader();
-        if (migration != null) {
-            migration.close();
-        }
         state.close();
     }
 
@@ -256,35 +233,9 @@ public final class StateApplier implements AutoCloseable {
             feed.closeReader();
         }
         closeLoader();
-        if (migration != null) {
-            migration.cancel();
-            migration = null;
-        }
         origin = newOrigin;
         feed = new EntryFeed(committedLog, storage.log(), this::createLogReader, point.index());
         return feed;
-    }
-
-    private boolean isEngineFed() {
-        return feed != null && migration == null;
-    }
-
-    private void startMigration(EntryFeed migrationFeed) {
-        migration = new MigrationRunner(
-                storage,
-                migrationFeed,
-                core,
-                environment.executors().background(),
-                () -> finishMigration(migrationFeed),
-                listener::onDamage);
-    }
-
-    /** Keeps the entries that a rejoin has queued after the converted checkpoint. */
-    private void finishMigration(EntryFeed migrationFeed) {
-        loadCheckpoint();
-        if (getDispatchedIndex() == migrationFeed.getLastPolledIndex()) {
-            feed = migrationFeed;
-        }
     }
 
     private void closeLoader() {

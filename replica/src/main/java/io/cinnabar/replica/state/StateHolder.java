@@ -12,6 +12,7 @@ import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.recovery.StateHistory;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.ReplicaExecutors;
 import io.cinnabar.replica.ReplicaObserver;
@@ -46,10 +47,15 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private final Consumer<String> damageListener;
     private final Checkpointer checkpointer;
     private final DigestMonitor digestMonitor;
+    private final ReadFailureMonitor readFailures;
     private final List<Snapshot> digestSnapshots = new ArrayList<>();
     private volatile Engine engine;
     private @Nullable FileDetailsStore details;
     private @Nullable DamagedFileException detailsDamage;
+    private boolean isRepairingDetails;
+    private int detailsRepairCount;
+    private StateHistory history = new StateHistory(LogPoint.ORIGIN);
+    private long maxStoreBytes = Long.MAX_VALUE;
     private int engineGeneration;
 
     /** Peers have a digest to compare with only at a marker. */
@@ -84,6 +90,8 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
                 core,
                 environment.executors().background(),
                 this);
+        readFailures = new ReadFailureMonitor(environment, store, core);
+        detailsDamage = store.getDamage() == null ? store.findDetailsDamage() : null;
         engine = createEngine();
     }
 
@@ -99,13 +107,45 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     }
 
     /** Returns the details of the started engine. */
-    FileDetailsStore getDetails() {
+    public FileDetailsStore getDetails() {
         return Objects.requireNonNull(details);
     }
 
     /** Returns the damage of a file of details that the state uses and the peers must replace, or null. */
     public @Nullable DamagedFileException getDetailsDamage() {
         return detailsDamage;
+    }
+
+    /** Returns whether details are damaged, or stay unreadable. */
+    public boolean needsDetailsRepair() {
+        return detailsDamage != null || readFailures.hasPersistentFailure();
+    }
+
+    /** Returns how often {@link #needsDetailsRepair} has become true. */
+    public int getDetailsRepairCount() {
+        return detailsRepairCount;
+    }
+
+    /** See {@link io.cinnabar.engine.details.OmittedDetails#getRetryIndex}. */
+    public long getReadRetryIndex() {
+        return details == null ? 0 : details.getOmittedDetails().getRetryIndex();
+    }
+
+    /** Reads one file of details in the background, so that any damage in it is repaired. */
+    public void verifyDetailsFile(long fileId) {
+        FileDetailsStore currentDetails = details;
+        if (currentDetails != null) {
+            environment.executors().background().execute(() -> currentDetails.verifyFile(fileId));
+        }
+    }
+
+    public StateHistory getHistory() {
+        return history;
+    }
+
+    /** Returns by how much the data files may grow while no log can be discarded, as during a transfer. */
+    public long getSpareDiskBytes() {
+        return maxStoreBytes - store.getDiskBytes();
     }
 
     /** Reports details that the scrubber has found to be damaged or missing. */
@@ -124,11 +164,6 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
 
     public boolean isCheckpointing() {
         return checkpointer.isRunning();
-    }
-
-    /** See {@link Checkpointer#getBlockedCollectionIndex}. */
-    public long getBlockedCollectionIndex() {
-        return checkpointer.getBlockedCollectionIndex();
     }
 
     /** Stops storing and reporting on a state that will be replaced. */
@@ -150,6 +185,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         FileDetailsStore newDetails = new FileDetailsStore(
                 store, base, environment.executors().background(), damage -> reportDamage(generation, damage));
         details = newDetails;
+        history = new StateHistory(point);
         setDetailsDamage(base.getDetailsRuns().stream()
                 .map(run -> run.getFile().getDamage())
                 .filter(Objects::nonNull)
@@ -199,6 +235,9 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         // The other half is for the line numbers and the unused ends of blocks in the last undo log.
         isUndoMemoryShort = usage.undoBytes() > maxUndoBytes / 2;
         long excessBytes = usage.undoBytes() - maxUndoBytes;
+        if (excessBytes > 0) {
+            engine.closeScanSnapshots();
+        }
         if (excessBytes > usage.getImageBytes() && (checkpointer.isRunning() || !digestSnapshots.isEmpty())) {
             LOGGER.warn(
                     "abandoned the running {}: undoBytes={} exceeds maxUndoBytes={} plus imageBytes={}",
@@ -217,6 +256,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     }
 
     public void setDiskBudget(DiskBudget budget) {
+        maxStoreBytes = store.getDiskBytes() + budget.getSpareGarbageBytes() - budget.logBytes();
         checkpointer.setDiskSpace(budget.getSpareGarbageBytes(), budget.isShort());
     }
 
@@ -229,6 +269,13 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         checkpointer.setYielding(isServingTransfer);
         checkpointer.tick(nowNanos);
         digestMonitor.tick(nowNanos);
+        readFailures.tick(nowNanos);
+        detailsRepairCount += needsDetailsRepair() && !isRepairingDetails ? 1 : 0;
+        if (detailsDamage != null && store.findDetailsDamage() == null) {
+            LOGGER.info("the damaged details have been replaced");
+            setDetailsDamage(null);
+        }
+        isRepairingDetails = needsDetailsRepair();
     }
 
     @Override
@@ -321,7 +368,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     }
 
     /** No command reads details, so their damage affects neither the log nor the images. */
-    private boolean canReplaceFile(DamagedFileException damage) {
-        return environment.getReplicaCount() > 1 && CheckpointStore.isDetailsFile(damage.getPath());
+    private static boolean canReplaceFile(DamagedFileException damage) {
+        return CheckpointStore.isDetailsFile(damage.getPath());
     }
 }

@@ -5,12 +5,12 @@ import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.storage.LogPoint;
-import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.ReadOnlyFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.log.LogSettings;
@@ -19,9 +19,7 @@ import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The opened files of a replica, and what they say about its last run. */
-public record ReplicaStorage(
-        DataDirectory directory, CheckpointStore checkpoints, Migration migration, Log log, RestartState restartState)
+public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoints, Log log, RestartState restartState)
         implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
 
@@ -42,114 +39,28 @@ public record ReplicaStorage(
         }
     }
 
-    /** Lets a stopped replica vote whatever its disk has lost; see {@link RaftMetadata#forceVoting}. */
+    /** Lets a stopped replica vote whatever its disk has lost, unless its log is damaged; see {@link RaftMetadata#forceVoting}. */
     public static void forceVoting(FileSystem fileSystem, DirectoryIdentity identity, long wallMillis) {
         try (DataDirectory directory = DataDirectory.open(fileSystem, identity)) {
-            if (directory.needsConversion()) {
-                throw new StorageException(
-                        "directory=%s is from an earlier release: start the replica once to upgrade it, and stop it again"
-                                .formatted(fileSystem.getDirectoryPath()));
-            }
+            UnconvertedData.requireAbsent(fileSystem, directory);
             if (CheckpointStore.isDiverged(fileSystem)) {
                 throw new StorageException(
                         "the replica's state differed from the majority's, so its checkpoint could sell a seat twice: move file=%s out of its directory, and force the vote again"
                                 .formatted(fileSystem.getPath(CheckpointStore.MANIFEST_NAME)));
             }
+            try (CheckpointStore checkpoints =
+                    CheckpointStore.open(new ReadOnlyFileSystem(fileSystem), StoreSettings.DEFAULT, Runnable::run)) {
+                openLog(fileSystem, LogSettings.DEFAULT, checkpoints.getPoint(), /* isForced= */ true)
+                        .log()
+                        .close();
+            }
             if (directory.getCondition() == DataDirectory.Condition.EMPTY) {
                 Log.format(fileSystem);
             }
             distrustCheckpoint(fileSystem);
-            directory.writeMetadata(
+            directory.writeForcedMetadata(
                     RaftMetadata.forceVoting(directory.getMetadata(), identity.replicaCount(), wallMillis));
         }
-    }
-
-    /**
-     * Returns a stopped replica with a gap to its checkpoint, which <b>loses its whole log</b>. Its log would otherwise
-     * win elections although no remaining disk can close the gap. A forced replica whose log is damaged after its
-     * checkpoint loses the entries from that damage on. Returns false, with nothing changed, for any other replica.
-     */
-    public static boolean discardGap(
-            FileSystem fileSystem, DirectoryIdentity identity, Function<FileSystem, Migration> migrationFactory) {
-        return discardGap(fileSystem, identity, migrationFactory, /* isDryRun= */ false)
-                .isPresent();
-    }
-
-    /**
-     * What a discard keeps and loses.
-     *
-     * @param keptIndex the index to which the replica returns
-     * @param minStateIndex the lowest index of a peer's state that the log continues without a discard
-     * @param lastIndex the end of the log without a discard
-     */
-    public record Gap(long keptIndex, long minStateIndex, long lastIndex) {}
-
-    /** Returns what {@link #discardGap} would discard, if anything. Discards nothing. */
-    public static Optional<Gap> findGap(
-            FileSystem fileSystem, DirectoryIdentity identity, Function<FileSystem, Migration> migrationFactory) {
-        return discardGap(fileSystem, identity, migrationFactory, /* isDryRun= */ true);
-    }
-
-    private static Optional<Gap> discardGap(
-            FileSystem fileSystem,
-            DirectoryIdentity identity,
-            Function<FileSystem, Migration> migrationFactory,
-            boolean isDryRun) {
-        try (DataDirectory directory = DataDirectory.open(fileSystem, identity);
-                CheckpointStore checkpoints = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, _ -> {});
-                Migration migration = migrationFactory.apply(fileSystem)) {
-            LogPoint checkpoint = findUsablePoint(checkpoints, migration, isForced(directory, identity));
-            OpenedLog suffix = isForced(directory, identity) ? findSuffixAfterDamage(fileSystem, checkpoint) : null;
-            boolean hasDamagedRange = suffix != null;
-            OpenedLog opened = hasDamagedRange
-                    ? Log.openIntactPrefix(fileSystem, LogSettings.DEFAULT, checkpoint)
-                    : Log.open(fileSystem, LogSettings.DEFAULT, checkpoint);
-            try (Log log = opened.log()) {
-                boolean hasGap = opened.gapEnd().index() > 0;
-                // A log that only lacks its checkpoint may continue the state of a peer that discards its gap.
-                if (!hasGap
-                        && (!hasDamagedRange
-                                || (opened.getLastIndex() == 0 && getDamage(checkpoints, migration) != null))) {
-                    return Optional.empty();
-                }
-                Optional<Gap> gap = Optional.of(new Gap(
-                        hasGap ? checkpoint.index() : opened.getLastIndex(),
-                        Math.max(opened.gapEnd().index(), suffix == null ? 0 : suffix.firstIndex() - 1),
-                        (suffix == null ? opened : suffix).getLastIndex()));
-                if (isDryRun) {
-                    return gap;
-                }
-                distrustCheckpoint(fileSystem);
-                if (directory.getCondition() == DataDirectory.Condition.INTACT) {
-                    // The commit index that it records would make the shortened log look damaged.
-                    directory.writeMetadata(directory.getMetadata());
-                }
-                if (hasGap) {
-                    log.reset(0, checkpoint.index(), checkpoint.term());
-                }
-                log.start(Runnable::run, Runnable::run, _ -> {});
-                return gap;
-            }
-        }
-    }
-
-    /** Is {@link #getPoint}, but verifies a forced replica's old checkpoint: damage that is found later ends the force. */
-    private static LogPoint findUsablePoint(CheckpointStore checkpoints, Migration migration, boolean isForced) {
-        if (isForced && checkpoints.getPoint().index() == 0) {
-            migration.verifyCheckpoint();
-        }
-        return getPoint(checkpoints, migration);
-    }
-
-    /** Returns the point of the checkpoint that the log continues, which may be of an earlier release. */
-    private static LogPoint getPoint(CheckpointStore checkpoints, Migration migration) {
-        return checkpoints.getPoint().index() > 0 ? checkpoints.getPoint() : migration.getPoint();
-    }
-
-    private static @Nullable DamagedFileException getDamage(CheckpointStore checkpoints, Migration migration) {
-        return checkpoints.getPoint().index() > 0 || checkpoints.getDamage() != null
-                ? checkpoints.getDamage()
-                : migration.getDamage();
     }
 
     private static boolean isForced(DataDirectory directory, DirectoryIdentity identity) {
@@ -158,22 +69,14 @@ public record ReplicaStorage(
                 && RaftMetadata.isForced(directory.getMetadata(), identity.replicaCount());
     }
 
-    /** Returns the description of a closed log, or null unless it {@linkplain Log#needsLaterCheckpoint needs a state}. */
-    private static @Nullable OpenedLog findSuffixAfterDamage(FileSystem fileSystem, LogPoint checkpoint) {
-        OpenedLog opened = Log.openIntactSuffix(fileSystem, LogSettings.DEFAULT, checkpoint);
-        try (Log log = opened.log()) {
-            return log.needsLaterCheckpoint() ? opened : null;
-        }
-    }
-
-    /** A forced replica votes with its log, and no peer may have the entries after a damaged one. */
     private static OpenedLog openLog(FileSystem fileSystem, LogSettings settings, LogPoint point, boolean isForced) {
-        if (isForced) {
-            return Log.openIntactSuffix(fileSystem, settings, point);
-        }
-        return point.index() > 0
+        OpenedLog opened = point.index() > 0
                 ? Log.open(fileSystem, settings, point)
                 : Log.openWithoutCheckpoint(fileSystem, settings);
+        if (isForced) {
+            ForcedLogCheck.requireIntactLog(fileSystem, point, opened);
+        }
+        return opened;
     }
 
     /**
@@ -184,57 +87,38 @@ public record ReplicaStorage(
         CheckpointStore.markSuspect(fileSystem);
     }
 
-    /** Opens the data directory of a state machine without earlier formats, with blocking I/O. */
-    public static ReplicaStorage open(
-            FileSystem fileSystem,
-            DirectoryIdentity identity,
-            ReplicaSettings settings,
-            Supplier<StateMachine> stateMachines,
-            Executor background) {
-        return open(fileSystem, identity, settings, stateMachines, background, _ -> Migration.NONE);
-    }
-
     /** Opens the data directory, with blocking I/O. An earlier release refuses it afterwards, unless this throws. */
     public static ReplicaStorage open(
             FileSystem fileSystem,
             DirectoryIdentity identity,
             ReplicaSettings settings,
             Supplier<StateMachine> stateMachines,
-            Executor background,
-            Function<FileSystem, Migration> migrationFactory) {
+            Executor background) {
         DataDirectory directory = DataDirectory.open(fileSystem, identity);
         try {
+            UnconvertedData.requireAbsent(fileSystem, directory);
             if (directory.getCondition() == DataDirectory.Condition.COPY
                     && fileSystem.exists(CheckpointStore.MANIFEST_NAME)) {
                 // A restore over existing files can mix their ages, and a transfer reuses details without reading them.
                 CheckpointStore.markSuspect(fileSystem);
             }
-            Migration migration = migrationFactory.apply(fileSystem);
-            if (!directory.needsConversion() && migration.getPoint().index() == 0) {
-                replaceLostManifest(fileSystem, settings.log());
-                SpaceRecovery.freeSpaceIfFull(fileSystem, settings, stateMachines);
-            }
-            CheckpointStore checkpoints = CheckpointStore.open(fileSystem, settings.store(), background);
-            boolean hasCheckpoint = checkpoints.getPoint().index() > 0;
-            LogPoint point = findUsablePoint(checkpoints, migration, isForced(directory, identity));
+            replaceLostManifest(fileSystem, settings.log());
+            SpaceRecovery.freeSpaceIfFull(fileSystem, settings, stateMachines);
+            // No command reads details, so their damage says nothing about the log of a directory that is no copy.
+            CheckpointStore checkpoints =
+                    directory.getCondition() == DataDirectory.Condition.INTACT && !isForced(directory, identity)
+                            ? CheckpointStore.openWithDamagedDetails(fileSystem, settings.store(), background)
+                            : CheckpointStore.open(fileSystem, settings.store(), background);
+            LogPoint point = checkpoints.getPoint();
             OpenedLog log = openLog(fileSystem, settings.log(), point, isForced(directory, identity));
-            if (hasCheckpoint) {
-                // A crash may have interrupted their deletion.
-                migration.deleteFiles();
-            }
             if (directory.isOutdated()) {
-                upgradeDirectory(directory, migration, log);
+                directory.raiseVersion();
             }
             if (isForced(directory, identity)) {
                 discardDamagedCheckpointIfLogged(checkpoints, log);
             }
-            DamagedFileException damage = getDamage(checkpoints, migration);
-            return new ReplicaStorage(
-                    directory,
-                    checkpoints,
-                    migration,
-                    log.log(),
-                    examineFiles(directory, point, !hasCheckpoint, damage, log));
+            DamagedFileException damage = checkpoints.getDamage();
+            return new ReplicaStorage(directory, checkpoints, log.log(), examineFiles(directory, point, damage, log));
         } catch (RuntimeException e) {
             directory.close();
             throw e;
@@ -260,6 +144,21 @@ public record ReplicaStorage(
         }
     }
 
+    /** Describes why the start took the directory for a copy, or returns null if it did not. */
+    public @Nullable String describeCopy() {
+        return restartState.isCopy()
+                ? "Its disk is not trusted until it has caught up: %s."
+                        .formatted(Objects.requireNonNullElse(directory.getCopyCause(), "assume-rollback is set"))
+                : null;
+    }
+
+    /** Returns this storage as that of a copy, unless the operator has forced its vote. */
+    public ReplicaStorage assumeRollback(DirectoryIdentity identity) {
+        return isForced(directory, identity)
+                ? this
+                : new ReplicaStorage(directory, checkpoints, log, restartState.markAsCopy());
+    }
+
     /** Returns whether the directory was damaged when it was opened, and not merely empty. */
     public boolean hasFoundDamage() {
         return restartState.isDamaged() && directory.getCondition() != DataDirectory.Condition.EMPTY;
@@ -270,7 +169,7 @@ public record ReplicaStorage(
         return RaftMetadata.isMarkedStale(restartState.metadata(), replicaCount)
                 && restartState.baseIndex() == 0
                 && restartState.tail().isEmpty()
-                && getDamage(checkpoints, migration) == null;
+                && checkpoints.getDamage() == null;
     }
 
     /** The store would delete the data files of a missing manifest as unlisted, but keeps those of a damaged one. */
@@ -286,30 +185,13 @@ public record ReplicaStorage(
         }
     }
 
-    /** Returns whether the state starts from a checkpoint that only the migration can read. */
-    public boolean hasOnlyOldCheckpoint() {
-        return checkpoints.getPoint().index() == 0 && migration.getPoint().index() > 0;
-    }
-
-    private static void upgradeDirectory(DataDirectory directory, Migration migration, OpenedLog log) {
-        try {
-            if (directory.needsConversion()) {
-                LOGGER.info("checking the log of an earlier release");
-                migration.checkLog(log);
-            }
-            directory.raiseVersion();
-        } catch (RuntimeException e) {
-            log.log().close();
-            throw e;
-        }
-    }
-
     private static RestartState examineFiles(
             DataDirectory directory,
             LogPoint checkpoint,
-            boolean isOldCheckpoint,
             @Nullable DamagedFileException checkpointDamage,
             OpenedLog log) {
+        directory.examineLog(log, log.isDamaged() || checkpointDamage != null);
+        directory.markRunning();
         List<String> damages = Stream.of(
                         directory.getDamage(),
                         checkpointDamage,
@@ -336,16 +218,12 @@ public record ReplicaStorage(
                 log.committedTerm(),
                 log.committedLogTime(),
                 log.tail(),
-                log.gapEnd(),
-                isOldCheckpoint
-                        ? new SkipPoint(checkpoint.index(), checkpoint.term(), checkpoint.logTime())
-                        : SkipPoint.NONE);
+                log.gapEnd());
     }
 
     @Override
     public void close() {
         log.close();
-        migration.close();
         checkpoints.close();
         directory.close();
     }

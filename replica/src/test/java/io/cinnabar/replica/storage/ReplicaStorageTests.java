@@ -1,6 +1,7 @@
 package io.cinnabar.replica.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.EngineSettings;
@@ -20,17 +21,16 @@ import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.log.ScannedLog;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaStorageTests {
     private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 1, 3);
@@ -44,54 +44,22 @@ class ReplicaStorageTests {
     }
 
     @Test
-    void discardGapDurablyReturnsToTheCheckpoint() {
-        writeLog(log -> log.skip(1, GAP_END));
-        try (ReplicaStorage storage = openStorage()) {
-            storage.directory().writeMetadata(storage.directory().getMetadata(), GAP_END.index());
-        }
-        assertThat(restart().gapEnd()).isEqualTo(GAP_END);
-
-        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY, _ -> Migration.NONE))
-                .isTrue();
-
-        RestartState state = restart();
-        assertThat(state.gapEnd()).isEqualTo(SkipPoint.NONE);
-        assertThat(state.baseIndex()).isZero();
-        assertThat(state.isDamaged()).isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void forcedVoteDropsTheProgressOfATransfer(boolean discardsGap) {
+    void forcedVoteDropsTheProgressOfATransfer() {
         writeLog(log -> log.skip(1, GAP_END));
         try (ReplicaStorage storage = openStorage();
                 Checkpoint base = Checkpoint.createEmpty();
                 CheckpointWriter writer =
                         storage.checkpoints().createWriter(base, new LogPoint(100, 2, 7, 5), FormatVersion.CURRENT)) {
-            writer.saveProgress();
+            writer.saveProgress(writer.getPoint());
         }
 
-        if (discardsGap) {
-            ReplicaStorage.discardGap(fileSystem, IDENTITY, _ -> Migration.NONE);
-        } else {
-            ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
-        }
+        ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
 
         fileSystem.losePower();
         try (ReplicaStorage storage = openStorage();
                 Checkpoint base = storage.checkpoints().acquireReusable()) {
             assertThat(base.getPoint()).isEqualTo(LogPoint.ORIGIN);
         }
-    }
-
-    @Test
-    void discardGapKeepsALogWithoutAGap() {
-        writeLog(log -> log.append(1, List.of(new LogEntry(1, 1, 0, EntryType.TIME, new byte[0])), 0));
-
-        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY, _ -> Migration.NONE))
-                .isFalse();
-
-        assertThat(restart().tail()).hasSize(1);
     }
 
     @Test
@@ -125,39 +93,21 @@ class ReplicaStorageTests {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 17, 38, 39, 40})
-    void forcedLogKeepsBothSidesOfItsDamageUntilTheGapIsDiscarded(int damagedIndex) {
+    void damagedEntryRefusesAForceAndAForcedStart(int damagedIndex) {
         writeEntries();
         ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
         damageEntry(damagedIndex);
-        // The last entry is not known to be committed.
-        boolean isFollowedByCommit = damagedIndex < ENTRY_COUNT - 1;
 
-        assertThat(ReplicaStorage.findGap(fileSystem, IDENTITY, _ -> Migration.NONE))
-                .isEqualTo(
-                        isFollowedByCommit
-                                ? Optional.of(new ReplicaStorage.Gap(damagedIndex - 1, damagedIndex, ENTRY_COUNT))
-                                : Optional.empty());
-        for (int startCount = 0; startCount < 2; startCount++) {
-            writeLog(log -> {
-                assertThat(log.needsLaterCheckpoint()).isEqualTo(isFollowedByCommit);
-                if (isFollowedByCommit) {
-                    checkReadableRange(log, damagedIndex + 1, ENTRY_COUNT - 1);
-                }
-            });
-        }
-        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY, _ -> Migration.NONE))
-                .isEqualTo(isFollowedByCommit);
+        checkForceIsRefused();
 
-        RestartState state = restart();
-        assertThat(state.isDamaged()).isFalse();
-        assertThat(state.baseIndex() + state.tail().size()).isEqualTo(damagedIndex - 1);
-        writeLog(log -> checkReadableRange(log, 1, state.baseIndex()));
+        assertThat(listIntactIndexes()).hasSize(ENTRY_COUNT - 1).doesNotContain((long) damagedIndex);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"missing", "truncated", "header", "two entries"})
-    void discardGapKeepsTheFilesBeforeADamagedOne(String damage) {
+    void damagedFileRefusesAForceAndAForcedStart(String damage) {
         writeEntries();
+        ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
         String name = damageEntry(17);
         switch (damage) {
             case "missing" -> fileSystem.delete(name);
@@ -172,37 +122,31 @@ class ReplicaStorageTests {
                 }
             }
         }
-        ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
-        writeLog(log -> checkReadableRange(log, Math.max(18, log.getFirstIndex()), ENTRY_COUNT - 1));
 
-        assertThat(ReplicaStorage.discardGap(fileSystem, IDENTITY, _ -> Migration.NONE))
-                .isTrue();
+        checkForceIsRefused();
 
-        RestartState state = restart();
-        // A truncated file remains, since it holds a part of the prefix.
-        assertThat(state.isDamaged()).isEqualTo(damage.equals("truncated"));
-        assertThat(state.baseIndex()).isBetween(4L, 16L);
-        writeLog(log -> checkReadableRange(log, 1, state.baseIndex()));
+        assertThat(listIntactIndexes()).contains(1L, 4L, (long) ENTRY_COUNT);
     }
 
-    @Test
-    @ExpectedToFail("only a commit shows that the entries after the damage continue a peer's state")
-    void forcedLogKeepsAnUncommittedEntryAfterItsDamage() {
-        writeEntries();
-        ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
-        damageEntry(ENTRY_COUNT - 1);
-
-        assertThat(restart().tail()).extracting(LogEntry::index).contains((long) ENTRY_COUNT);
+    private void checkForceIsRefused() {
+        MemoryFileSystem.Image expected = fileSystem.copy();
+        assertThatThrownBy(() -> ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0))
+                .hasMessageContaining("cinnabar salvage");
+        assertThatThrownBy(this::openStorage).hasMessageContaining("cinnabar salvage");
+        // A start that finds the checkpoint intact removes the request to verify it.
+        expected.files().keySet().stream()
+                .filter(name -> !name.equals("checkpoint.verify"))
+                .forEach(name -> assertThat(fileSystem.readFile(name))
+                        .isEqualTo(expected.files().get(name).content()));
     }
 
-    @Test
-    @ExpectedToFail("a log has one readable range, and a forced one keeps that after its damage")
-    void forcedLogServesTheEntriesBeforeItsDamage() {
-        writeEntries();
-        ReplicaStorage.forceVoting(fileSystem, IDENTITY, 0);
-        damageEntry(17);
-
-        writeLog(log -> checkReadableRange(log, 1, 16));
+    private List<Long> listIntactIndexes() {
+        try (ScannedLog log = ScannedLog.scan(fileSystem)) {
+            return log.streamRuns()
+                    .flatMap(run -> run.readEntries().stream())
+                    .map(LogEntry::index)
+                    .toList();
+        }
     }
 
     @ParameterizedTest
@@ -237,8 +181,11 @@ class ReplicaStorageTests {
             fileSystem.syncDirectory();
         }
 
-        assertThat(restart().isDamaged()).isTrue();
-
+        if (condition.equals("damaged entry")) {
+            checkForceIsRefused();
+        } else {
+            assertThat(restart().isDamaged()).isTrue();
+        }
         assertThat(fileSystem.listFiles())
                 .contains(CheckpointStore.MANIFEST_NAME)
                 .anyMatch(CheckpointStore::isDataFile);

@@ -26,7 +26,8 @@ public record ServerConfiguration(
         Path securityDirectory,
         Map<Integer, InetSocketAddress> dialAddresses,
         ReplicaSettings settings,
-        long stateMemoryBytes) {
+        long stateMemoryBytes,
+        RollbackSettings rollback) {
     public static final long DERIVED_FROM_MACHINE = 0;
 
     public ServerConfiguration {
@@ -47,7 +48,17 @@ public record ServerConfiguration(
             Map<Integer, InetSocketAddress> dialAddresses,
             ReplicaSettings settings,
             long stateMemoryBytes) {
-        this(cluster, replicaId, 0, null, dataDirectory, securityDirectory, dialAddresses, settings, stateMemoryBytes);
+        this(
+                cluster,
+                replicaId,
+                0,
+                null,
+                dataDirectory,
+                securityDirectory,
+                dialAddresses,
+                settings,
+                stateMemoryBytes,
+                RollbackSettings.DEFAULT);
     }
 
     public DirectoryIdentity getIdentity() {

@@ -4,7 +4,10 @@ import com.sun.management.OperatingSystemMXBean;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.replica.maintenance.MemoryLimit;
 import io.cinnabar.server.config.ServerConfiguration;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 
 /** Derives a replica's {@link MemoryLimit} from the memory of its machine or container. */
 public final class MachineMemory {
@@ -21,11 +24,20 @@ public final class MachineMemory {
         long heapBytes = Runtime.getRuntime().maxMemory();
         long stateBytes = configuration.stateMemoryBytes();
         if (stateBytes == ServerConfiguration.DERIVED_FROM_MACHINE) {
-            long totalBytes =
-                    ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
-            stateBytes = computeStateBytes(totalBytes, heapBytes, configuration.cluster(), configuration.replicaId());
+            stateBytes =
+                    computeStateBytes(readTotalBytes(), heapBytes, configuration.cluster(), configuration.replicaId());
         }
         return new MemoryLimit(stateBytes);
+    }
+
+    private static long readTotalBytes() {
+        try {
+            return Math.min(
+                    ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize(),
+                    ControlGroups.readMemoryLimitBytes(Path.of("/proc/self")));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the control group's memory limit; set state-memory-bytes", e);
+        }
     }
 
     /** Replicas with the same host share {@code totalBytes}. */

@@ -40,6 +40,9 @@ record CertificateAuthority(Credential credential) {
 
     private static final int SERIAL_NUMBER_BITS = 127;
 
+    /** In every certificate, because nginx verifies all servers of an upstream against one name. */
+    private static final GeneralName SHARED_NAME = new GeneralName(GeneralName.dNSName, "cinnabar");
+
     static CertificateAuthority generate(UUID clusterId) throws GeneralSecurityException, IOException {
         KeyPair keys = generateKeys();
         X500Principal subject = new X500Principal("CN=Cinnabar CA, O=" + clusterId);
@@ -61,8 +64,9 @@ record CertificateAuthority(Credential credential) {
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                .addExtension(
-                        Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName(nameType, name)))
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName[] {
+                    new GeneralName(nameType, name), SHARED_NAME
+                }))
                 .addExtension(
                         Extension.authorityKeyIdentifier,
                         false,

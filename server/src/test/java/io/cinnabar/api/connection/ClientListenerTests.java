@@ -377,8 +377,6 @@ final class ClientListenerTests {
         } while (frame.type() == FrameType.RESULTS);
 
         assertThat(ReplicaLoad.decode(frame.payload()).isLogRateHigh()).isTrue();
-        assertThat(ReplicaLoad.decode(Arrays.copyOf(frame.payload(), 3)).isLogRateHigh())
-                .isFalse();
     }
 
     @Test

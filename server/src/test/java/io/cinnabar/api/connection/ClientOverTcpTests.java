@@ -16,6 +16,7 @@ import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.server.network.Echo;
 import io.cinnabar.server.network.FakeHandler;
 import io.cinnabar.server.network.TestCluster;
+import io.cinnabar.server.network.TestResolverProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,6 +70,17 @@ final class ClientOverTcpTests {
         assertThat(client.getMembers().join()).isEqualTo(members);
         await().until(() -> client.submit(Echo.createCommand(1)).join() == 1
                 && handlers.stream().allMatch(handler -> handler.getRequestCount() > 0));
+    }
+
+    @Test
+    void usesEveryAddressOfAName() throws IOException {
+        String address = TestResolverProvider.HOST + ":"
+                + cluster.configuration.getAddress(2).port();
+        CinnabarClient client = cluster.connect(
+                cluster.loadClientSettings().addresses(List.of(address)).discoverMembers(false));
+
+        assertThat(client.submitTo(2, Echo.createCommand(7)).join()).isEqualTo(7);
+        assertThat(client.findAnsweringReplica(new Echo(false, 1, 0)).join()).isEqualTo(2);
     }
 
     @Test

@@ -73,7 +73,8 @@ final class ApiClient {
         return send("POST", path, body, UUID.randomUUID().toString());
     }
 
-    Reply send(String method, String path, String body, String key) {
+    /** {@code headers} alternates names and values. */
+    Reply send(String method, String path, String body, String key, String... headers) {
         String json = body == null ? null : body.replace('\'', '"');
         HttpRequest.Builder request = HttpRequest.newBuilder(baseUri.resolve(path))
                 .timeout(Duration.ofSeconds(30))
@@ -81,6 +82,9 @@ final class ApiClient {
                         method,
                         json == null ? HttpRequest.BodyPublishers.noBody() : HttpRequest.BodyPublishers.ofString(json))
                 .header("Content-Type", "application/json");
+        if (headers.length > 0) {
+            request.headers(headers);
+        }
         if (key != null) {
             request.header("Idempotency-Key", key);
         }

@@ -95,7 +95,11 @@ final class ApiCluster implements AutoCloseable {
     }
 
     ApiClient connect(int replicaId, String token) {
-        int port = configuration.getAddress(replicaId).resolveHttpAddress().getPort();
+        return connectToPort(
+                configuration.getAddress(replicaId).resolveHttpAddress().getPort(), token);
+    }
+
+    ApiClient connectToPort(int port, String token) {
         return new ApiClient(httpClient, URI.create((useTls ? "https" : "http") + "://127.0.0.1:" + port), token);
     }
 

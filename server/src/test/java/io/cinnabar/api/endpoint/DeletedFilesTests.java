@@ -53,7 +53,7 @@ final class DeletedFilesTests {
             Files.createDirectory(data);
 
             assertThat(cluster.getServer(1).getFailure()).succeedsWithin(1, TimeUnit.MINUTES);
-            assertThat(data.resolve("metadata")).doesNotExist();
+            assertThat(data).isDirectoryNotContaining("glob:**/metadata*");
         }
     }
 }

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -108,10 +109,11 @@ class DepartureListTests {
         assertThat(listed.stream().filter(LOADED_DATES::matches).count()).isEqualTo(DEPARTURES.size());
     }
 
-    @Test
-    void theRowsOfAPageAreFromOneLogPosition() {
+    @ParameterizedTest
+    @CsvSource({"1000, 2094-01-01", "all, 2096-01-01"})
+    void theRowsOfAPageAreFromOneLogPosition(String limit, LocalDate date) {
         List<DepartureId> departures = IntStream.range(0, 200)
-                .mapToObj(index -> new DepartureId("delayed" + index, FIRST_DATE.plusYears(4)))
+                .mapToObj(index -> new DepartureId("delayed" + index, date))
                 .toList();
         loadAll(departures.stream());
         // In any state, the delays fall along this list, and differ by at most 1.
@@ -127,7 +129,7 @@ class DepartureListTests {
         do {
             int[] delays = new int[departures.size()];
             JsonNode rows = cluster.connect(2, null)
-                    .get("/v1/departures?limit=1000&first_date=2094-01-01&last_date=2094-01-01")
+                    .get("/v1/departures?limit=%s&first_date=%s&last_date=%s".formatted(limit, date, date))
                     .expectStatus(200)
                     .get("departures");
             assertThat(rows.size()).isEqualTo(departures.size());
@@ -219,6 +221,12 @@ class DepartureListTests {
         }
         assertThat(lister.listAll(filter).join().stream().map(DepartureSummary::decodeRetiredDefinition))
                 .containsExactlyElementsOf(definitions);
+        assertThat(cluster.connect(3, null)
+                        .get("/v1/departures?limit=all&first_date=%s&last_date=%s".formatted(date, date))
+                        .expectStatus(200)
+                        .get("departures")
+                        .size())
+                .isEqualTo(definitions.size());
     }
 
     @ParameterizedTest

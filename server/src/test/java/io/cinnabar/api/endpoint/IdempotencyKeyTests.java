@@ -10,10 +10,6 @@ import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.inventory.BookingId;
-import io.cinnabar.protocol.inventory.Command;
-import io.cinnabar.protocol.inventory.DepartureDefinition;
-import io.cinnabar.protocol.inventory.DepartureId;
-import io.cinnabar.protocol.inventory.Query;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -84,28 +80,6 @@ class IdempotencyKeyTests {
                 .isEqualTo(hashAsSent(UPPER_CASE_KEY).toString());
         client.send("POST", "/v1/bookings", SALE, expiredKey).expectProblem(409, "duplicate-booking");
         assertThat(countBookings(client)).isEqualTo(2);
-    }
-
-    @Test
-    void anUpperCaseUuidFindsTheResultsOfAllItemsThatTheFirstReleasesLoaded() throws Exception {
-        loadDepartures("T1", "T2").expectStatus(200);
-        try (CinnabarClient binary = cluster.connectBinary("client.properties")) {
-            for (String train : List.of("T1", "T2")) {
-                DepartureId id = new DepartureId(train, LocalDate.parse(ApiClient.DATE));
-                DepartureDefinition definition = binary.submit(new Query.GetDeparture(id))
-                        .join()
-                        .getValue()
-                        .definition();
-                binary.submit(new Command.SetSalesOpen(id, false)).join().getValue();
-                binary.submit(new Command.RetireDeparture(id)).join().getValue();
-                binary.submit(new Command.LoadDeparture(definition), hashAsSent(UPPER_CASE_KEY))
-                        .join()
-                        .getValue();
-            }
-        }
-        // A second execution would be UNCHANGED.
-        assertThat(loadWithKey(UPPER_CASE_KEY, "T1", "T2").expectStatus(200).findValuesAsString("change"))
-                .containsExactly("CREATED", "CREATED");
     }
 
     @Test
@@ -199,6 +173,16 @@ class IdempotencyKeyTests {
         loadDepartures("T1", "T3").expectProblem(422, "idempotency-key-reused");
         client.get("/v1/departures/T3/" + ApiClient.DATE).expectStatus(404);
         assertThat(loadDepartures("T1").expectStatus(200)).isEqualTo(results);
+    }
+
+    @Test
+    void theKeyOfAListDoesNotAnswerAPutOfItsFirstDeparture() {
+        JsonNode results = loadWithKey("load", "T1", "T3").expectStatus(200);
+
+        client.send("PUT", "/v1/departures/T1/" + ApiClient.DATE, formatLine("T1", DEFINITION), "load")
+                .expectProblem(422, "idempotency-key-reused");
+
+        assertThat(loadWithKey("load", "T1", "T3").expectStatus(200)).isEqualTo(results);
     }
 
     @Test

@@ -56,6 +56,10 @@ public final class OpenApiDocument {
                 .orElseThrow();
         String method = response.request().method();
         String operation = "/paths/" + escapePointer(path) + "/" + method.toLowerCase(Locale.ROOT);
+        if (response.statusCode() == 304) {
+            assertThat(ROOT.at(operation + "/responses").has("304")).isTrue();
+            return method + " " + path;
+        }
         boolean isSuccess = response.statusCode() < 300;
         if (isSuccess && requestBody != null) {
             validateJson(operation + "/requestBody/content/application~1json/schema", requestBody);

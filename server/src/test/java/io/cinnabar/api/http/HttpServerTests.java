@@ -83,6 +83,49 @@ class HttpServerTests {
     }
 
     @Test
+    void tellsAnHttp10ClientWhetherTheConnectionPersists() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        Socket socket = send("GET /names/a HTTP/1.0\r\nConnection: keep-alive\r\n\r\nGET /names/b HTTP/1.0\r\n\r\n");
+        assertThat(readResponse(socket)).contains("connection: keep-alive");
+        assertThat(readResponse(socket)).contains("connection: close");
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    void sendsTheDateAndAnEncodedInstance() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        assertThat(readResponse(send("GET /Zürich/%C3%BC/<a>?b HTTP/1.1\r\n\r\n")))
+                .containsPattern("date: \\w{3}, \\d\\d \\w{3} \\d{4} \\d\\d:\\d\\d:\\d\\d GMT\r\n")
+                .contains("\"instance\":\"/Z%C3%BCrich/%C3%BC/%3Ca%3E\"");
+    }
+
+    @Test
+    void theAuthorityOfAnAbsoluteTargetOverridesTheHost() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        assertThat(readResponse(send("GET HTTP://localhost:1/names/a HTTP/1.1\r\nHost: shop.example\r\n\r\n")))
+                .startsWith("HTTP/1.1 200")
+                .endsWith("\r\na");
+        assertThat(readResponse(send("GET http://shop.example/names/a HTTP/1.1\r\nHost: localhost\r\n\r\n")))
+                .startsWith("HTTP/1.1 403");
+    }
+
+    @Test
+    void sendsPartsAsChunksAndClosesAfterAFailedOne() throws IOException {
+        HttpServer server = startServer(10, LONG_TIMEOUT);
+        assertThat(
+                        send("GET /parts/end HTTP/1.1\r\n\r\nHEAD /parts/end HTTP/1.1\r\n\r\nGET /parts/fail HTTP/1.1\r\n\r\n")
+                                .getInputStream())
+                .asString(UTF_8)
+                .containsOnlyOnce("\r\n\r\n5\r\nstart\r\n3\r\nend\r\n0\r\n\r\nHTTP/1.1 200")
+                .endsWith("\r\n\r\n5\r\nstart\r\n");
+        assertThat(send("GET /parts/end HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
+                        .getInputStream())
+                .asString(UTF_8)
+                .endsWith("connection: close\r\n\r\nstartend");
+        assertThat(server.getBufferedBytes()).isZero();
+    }
+
+    @Test
     void answersCommandsWhileReadsOccupyTheirThread() throws IOException {
         startServer(10, LONG_TIMEOUT);
         List<Socket> readers = List.of(send(BLOCKING_READ), send(BLOCKING_READ));
@@ -429,6 +472,17 @@ class HttpServerTests {
                             handledCount.incrementAndGet();
                             return completedFuture(createText("small"));
                         }),
+                        createRoute(
+                                "GET",
+                                "/parts/{last}",
+                                request -> completedFuture(new Response(
+                                        200,
+                                        "text/plain",
+                                        "start".getBytes(UTF_8),
+                                        Map.of(),
+                                        () -> request.pathParameters().contains("end")
+                                                ? completedFuture(createText("end"))
+                                                : CompletableFuture.failedFuture(new IllegalStateException())))),
                         createRoute("GET", "/large", large),
                         createRoute("DELETE", "/large", large),
                         createRoute(

@@ -219,15 +219,7 @@ class ProposalRouterTests implements PeerTransport {
 
     private static Raft createRaft(int replicaId, int replicaCount, RaftOutput output) {
         RestartState state = new RestartState(
-                RaftMetadata.createFormatted(replicaCount),
-                false,
-                false,
-                0,
-                0,
-                0,
-                List.of(),
-                SkipPoint.NONE,
-                SkipPoint.NONE);
+                RaftMetadata.createFormatted(replicaCount), false, false, 0, 0, 0, List.of(), SkipPoint.NONE);
         return new Raft(RaftSettings.DEFAULT, replicaId, replicaCount, 1, state, output, 1);
     }
 

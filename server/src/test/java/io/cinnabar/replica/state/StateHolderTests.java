@@ -62,9 +62,10 @@ class StateHolderTests implements PeerTransport {
                     .forEach(name -> fileSystem.flipBit(name, Byte.SIZE * DetailsRecords.HEADER_BYTES));
             state.getEngine().dispatchReads(read, 0, 1, replies::add);
             runTasks();
+            assertThat(state.needsDetailsRepair()).isTrue();
         }
 
-        assertThat(damageReports).singleElement().asString().contains("DamagedFileException");
+        assertThat(damageReports).isEmpty();
         assertThat(replies).allSatisfy(reply -> assertThat(reply.getResult(0)).isEmpty());
     }
 

@@ -84,7 +84,7 @@ class ClusterFormatterTests {
             List<Path> paths = walk.toList();
             assertThat(paths)
                     .contains(
-                            cluster.resolve("replica-1/data/metadata"),
+                            cluster.resolve("replica-1/data/metadata-2"),
                             cluster.resolve("successor/security/replica.pem"));
             for (Path path : paths) {
                 assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))

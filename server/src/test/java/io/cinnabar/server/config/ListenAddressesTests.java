@@ -59,7 +59,8 @@ final class ListenAddressesTests {
                 Path.of("security"),
                 Map.of(),
                 ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 1, RouteChoice.AUTO, 1 << 20, 1 << 30),
-                ServerConfiguration.DERIVED_FROM_MACHINE);
+                ServerConfiguration.DERIVED_FROM_MACHINE,
+                RollbackSettings.DEFAULT);
         return ListenAddresses.chooseAddress(configuration, isTlsEnabled, LOOPBACK_HOSTS::contains);
     }
 }

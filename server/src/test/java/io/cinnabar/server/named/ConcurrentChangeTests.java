@@ -19,6 +19,7 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
+import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
@@ -37,7 +38,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The state, or the caller's arguments, change between the operations of one request by names. */
 class ConcurrentChangeTests extends NamedInventoryTestBase {
@@ -185,7 +185,10 @@ class ConcurrentChangeTests extends NamedInventoryTestBase {
                 byte[] envelope = writer.finish();
                 int fingerprint = Bytes.getInt(
                         envelope, Envelope.getCommandBodyOffset(envelope, 0) + KeyedCommand.FINGERPRINT_OFFSET);
-                submit(KeyedCommand.Request.forBooking(fingerprint, true).createRejection(rejection, "replaced"), key)
+                submit(
+                                KeyedCommand.Request.forBooking(Integer.toUnsignedLong(fingerprint), true)
+                                        .createRejection(rejection, "replaced"),
+                                key)
                         .join();
             }
         });
@@ -239,7 +242,6 @@ class ConcurrentChangeTests extends NamedInventoryTestBase {
     }
 
     @Test
-    @ExpectedToFail("the results of one frame are bounded, and a read of the whole state would delay every sale")
     void aListBeyondTheLimitIsReadAtOneLogPosition() {
         assertListHasOneLogPosition(DepartureLister.MAX_CONSISTENT_ROW_COUNT + 1);
     }
@@ -256,11 +258,9 @@ class ConcurrentChangeTests extends NamedInventoryTestBase {
     private void assertListHasOneLogPosition(int departureCount) {
         AtomicInteger readCount = new AtomicInteger();
         DepartureLister lister = createDelayingLister(departureCount, readCount);
-        assertThat(lister.listAll(DepartureFilter.ALL)
-                        .thenCompose(lister::rereadRows)
-                        .join())
-                .hasSize(departureCount)
-                .allMatch(row -> row.state().delayMinutes() == readCount.get());
+        List<DepartureSummary> rows = lister.listAll(DepartureFilter.ALL).join();
+        assertThat(readCount).hasValueGreaterThan(1);
+        assertThat(rows).hasSize(departureCount).allMatch(row -> row.state().delayMinutes() == 1);
     }
 
     /** Loads departures whose delay is {@code readCount} whenever a read of the lister executes. */

@@ -3,10 +3,12 @@ package io.cinnabar.server.named;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Change;
@@ -21,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,8 +142,12 @@ class KeyRetentionTests extends NamedInventoryTestBase {
 
         advanceTime(Duration.ofDays(31));
         assertThatThrownBy(() -> second.operate(closing, key).join()).hasMessageContaining("REQUEST_ID_REUSED");
-        // The key is free for another request, and as a booking id.
-        assertThat(buy(second, key, createLine("1")).rejection()).isNull();
+        assertThatThrownBy(() -> buy(second, key, createLine("1"))).hasMessageContaining("REQUEST_ID_REUSED");
+        // The key is free as a booking id.
+        assertThat(second.buy(BookingId.from(key), List.of(createLine("1")), DETAILS, null)
+                        .join()
+                        .rejection())
+                .isNull();
     }
 
     @ParameterizedTest
@@ -166,7 +173,6 @@ class KeyRetentionTests extends NamedInventoryTestBase {
     }
 
     @Test
-    @ExpectedToFail("a fingerprint with the order refuses retries of results that earlier releases or clients stored")
     void anExchangeWithAnotherOrderOfLineNumbersIsAnotherRequest() {
         load("2");
         BookingReference reference = parseReference(buy(createLine("1"), createLine("2")));
@@ -187,15 +193,60 @@ class KeyRetentionTests extends NamedInventoryTestBase {
     }
 
     @Test
-    @ExpectedToFail("storing the rejection would let a client grow a state that is past its limit")
-    void aKeyThatWasRejectedAtTheMemoryLimitRefusesAnotherRequest() {
+    void aNewRequestGetsNoRejectionAtTheMemoryLimitAndBindsNoKey() {
         NamedReceipt cancelled = buy(createLine("1"));
         cancel(cancelled);
         isMemoryFull = true;
-        first.update(new Command.Cancel(parseReference(cancelled)), key).join();
-        isMemoryFull = false;
 
-        assertThatThrownBy(() -> buy(first, key, createLine("1"))).hasMessageContaining("REQUEST_ID_REUSED");
+        assertThatThrownBy(() -> first.update(new Command.Cancel(parseReference(cancelled)), key)
+                        .join())
+                .cause()
+                .isInstanceOfSatisfying(CinnabarException.class, refusal -> {
+                    assertThat(refusal.getReason()).isEqualTo(CinnabarException.Reason.MEMORY_FULL);
+                    assertThat(refusal.isOutcomeUnknown()).isTrue();
+                });
+
+        isMemoryFull = false;
+        assertThat(buy(first, key, createLine("1")).rejection()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeyStaysBoundAfterItsResultIsGone(boolean isAtMemoryLimit) {
+        BookingReference reference =
+                parseReference(buy(first, key, createLine("1")).requireValue());
+        advanceTime(Duration.ofDays(31));
+        isMemoryFull = isAtMemoryLimit;
+
+        assertThatThrownBy(() -> buy(second, key, createLine("1", "first", 2)))
+                .hasMessageContaining("REQUEST_ID_REUSED");
+        assertThatThrownBy(
+                        () -> second.update(new Command.Cancel(reference), key).join())
+                .hasMessageContaining("REQUEST_ID_REUSED");
+        assertThat(buy(second, key, createLine("1")).rejection().cause()).isEqualTo(Cause.DUPLICATE_BOOKING);
+    }
+
+    @Test
+    void aResultWithoutAnExtensionAnswersARetryWithOne() {
+        engine.setFormatVersion(FormatVersion.V6);
+        NamedResult<NamedReceipt> sold = buy(first, key, createLine("1"));
+        engine.setFormatVersion(FormatVersion.CURRENT);
+
+        assertThat(buy(second, key, createLine("1"))).isEqualTo(sold);
+    }
+
+    @Test
+    void aRetryMatchesWithItsExtensionOrWithNone() {
+        IntFunction<Change> closeSales = extension -> submit(
+                        KeyedCommand.Request.forDeparture(CommandFingerprints.packFingerprint(7, extension), true)
+                                .createExecution(new Command.SetSalesOpen(DEPARTURE, false)),
+                        key)
+                .join()
+                .result()
+                .getValue();
+
+        assertThat(IntStream.of(1, 0, 1).mapToObj(closeSales)).containsOnly(Change.UPDATED);
+        assertThatThrownBy(() -> closeSales.apply(2)).hasMessageContaining("REQUEST_ID_REUSED");
     }
 
     @Test
@@ -215,12 +266,16 @@ class KeyRetentionTests extends NamedInventoryTestBase {
                 new Command.Purchase(new BookingReference(new BookingId(1, 2), DEPARTURE), DETAILS))) {
             assertThatThrownBy(() -> first.update(update, key).join()).hasMessageContaining("DEADLINE_EXCEEDED");
         }
-        assertThat(first.update(new Command.Purchase(reference, 1, DETAILS), key)
+        for (Command.BookingUpdate update :
+                List.of(new Command.Purchase(reference, 1, DETAILS), new Command.Cancel(parseReference(cancelled)))) {
+            assertThatThrownBy(() -> first.update(update, key).join()).hasMessageContaining("MEMORY_FULL");
+        }
+        assertThat(first.update(new Command.Purchase(reference, 1, DETAILS), null)
                         .join()
                         .rejection()
                         .cause())
                 .isEqualTo(Cause.VERSION_MISMATCH);
-        assertThat(first.update(new Command.Cancel(parseReference(cancelled)), key)
+        assertThat(first.update(new Command.Cancel(parseReference(cancelled)), null)
                         .join()
                         .rejection()
                         .cause())

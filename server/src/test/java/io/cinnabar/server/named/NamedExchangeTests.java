@@ -114,6 +114,28 @@ class NamedExchangeTests extends NamedInventoryTestBase {
     }
 
     @Test
+    void omittedStopsAreKeptIfTheLineCountChanges() {
+        loadRoute("old", "BCD");
+        loadRoute("new", "ABCDE");
+        NamedLineRequest withoutStops = new NamedLineRequest("new", DATE, null, null, null, null, 1);
+
+        NamedReceipt split = exchange(first, null, buy(createRangeLine("old", "B", "D")), withoutStops, withoutStops)
+                .requireValue();
+        NamedReceipt joined = exchange(first, null, split, withoutStops).requireValue();
+        NamedReceipt connection = exchange(
+                        first, null, joined, createRangeLine("new", null, "C"), createRangeLine("old", "C", null))
+                .requireValue();
+
+        assertThat(List.of(split, joined, connection))
+                .flatMap(NamedReceipt::addedLines)
+                .map(line -> line.from().code() + "-" + line.to().code())
+                .containsExactly("B-D", "B-D", "B-D", "B-C", "C-D");
+        assertThatThrownBy(() -> exchange(first, null, connection, withoutStops))
+                .hasCauseInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("from=[B, C]");
+    }
+
+    @Test
     void aTrainWithoutTheClassIsRejected() {
         load("5", "Bern", List.of(createCoach("B", "second", 12)));
         NamedReceipt booking = buy(createLine("1", "first", 4));
@@ -127,7 +149,8 @@ class NamedExchangeTests extends NamedInventoryTestBase {
         "A#1, C, ABACD, 0-3",
         "A#2, D, ABACD, 2-4",
         "A#1, A#2, ABACD, 0-2",
-        "A#1, D, XABACDY, 0-6",
+        "A#1, D, XABACDY, 1-5",
+        "A#1, D, ABAC, STOP_NOT_FOUND",
         "A#2, C, XABACD, 3-4",
         "A#2, C, XACD, 1-2",
         "A#2, C, ABABACD, STOP_NOT_FOUND",

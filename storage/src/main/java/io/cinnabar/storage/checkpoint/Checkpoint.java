@@ -65,6 +65,12 @@ public final class Checkpoint implements AutoCloseable {
         return this;
     }
 
+    /** Returns a new reference to the images alone, as the base of a writer. The caller must close it. */
+    public Checkpoint retainImages() {
+        return new Checkpoint(new Manifest(
+                getPoint(), getFormatVersion(), getDigest(), getCompletePosition(), manifest.images(), List.of()));
+    }
+
     /** Removes a reference. Does no I/O. */
     @Override
     public void close() {

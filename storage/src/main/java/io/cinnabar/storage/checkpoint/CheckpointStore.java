@@ -11,7 +11,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +67,15 @@ public final class CheckpointStore implements AutoCloseable {
      */
     public static CheckpointStore open(FileSystem fileSystem, StoreSettings settings, Executor background) {
         CheckpointStore store = new CheckpointStore(fileSystem, settings, background);
-        store.load(background);
+        store.load(background, /* acceptsDamagedDetails= */ false);
+        return store;
+    }
+
+    /** Is {@link #open}, but a checkpoint with only damaged or missing details stays; see {@link #findDetailsDamage}. */
+    public static CheckpointStore openWithDamagedDetails(
+            FileSystem fileSystem, StoreSettings settings, Executor background) {
+        CheckpointStore store = new CheckpointStore(fileSystem, settings, background);
+        store.load(background, /* acceptsDamagedDetails= */ true);
         return store;
     }
 
@@ -73,7 +85,12 @@ public final class CheckpointStore implements AutoCloseable {
     }
 
     public static boolean isDetailsFile(String path) {
-        return DataFile.Kind.DETAILS.parseId(path.substring(path.lastIndexOf('/') + 1)) >= 0;
+        return parseDetailsFileId(path) >= 0;
+    }
+
+    /** Returns the {@link DataFile#getId} of a file of details, or -1 for any other path. */
+    public static long parseDetailsFileId(String path) {
+        return DataFile.Kind.DETAILS.parseId(path.substring(path.lastIndexOf('/') + 1));
     }
 
     public StoreSettings getSettings() {
@@ -107,24 +124,44 @@ public final class CheckpointStore implements AutoCloseable {
 
     /**
      * Is {@link #acquireReusable} for a transfer of the state at {@code target}, and empty if nothing precedes that.
-     * Details are identified only by their position, which a history after a forced vote assigns again. The local log
-     * does not vouch for saved progress, so that is used only if the same leader has ordered {@code target}.
+     * Details are identified only by their position, which a history after a forced vote assigns again, and the local
+     * log does not vouch for saved progress.
+     *
+     * @param isInHistory whether a point is known to be of the same log as {@code target}
      */
-    public synchronized Checkpoint acquireBase(LogPoint target) {
-        if (reusable != null && reusable.getPoint().term() == target.term() && canPrecede(reusable, target)) {
+    public synchronized Checkpoint acquireBase(LogPoint target, Predicate<LogPoint> isInHistory) {
+        if (isProgressBefore(target, isInHistory)) {
             return acquireReusable();
         }
-        return canPrecede(current, target)
+        return current.getPoint().canPrecede(target)
                 ? new Checkpoint(current.getManifest().removeDamagedParts())
                 : Checkpoint.createEmpty();
     }
 
-    private static boolean canPrecede(Checkpoint base, LogPoint target) {
-        LogPoint point = base.getPoint();
-        return point.index() <= target.index()
-                && point.term() <= target.term()
-                && point.logTime() <= target.logTime()
-                && point.position() <= target.position();
+    /** Is {@link #acquireBase}, but only ever the progress of transfers that began with nothing. */
+    public synchronized Checkpoint acquireIndependentBase(LogPoint target, Predicate<LogPoint> isInHistory) {
+        Set<DataFile> storedFiles = new HashSet<>();
+        current.getManifest().forEachExtent(extent -> storedFiles.add(extent.file()));
+        boolean isIndependent = reusable != null
+                && reusable.getCompletePosition() == 0
+                && reusable.getDetailsRuns().stream().noneMatch(run -> storedFiles.contains(run.getFile()));
+        return isIndependent && isProgressBefore(target, isInHistory) ? acquireReusable() : Checkpoint.createEmpty();
+    }
+
+    /** Stops offering the saved progress as a base. */
+    public void dropProgress() {
+        setReusable(null);
+    }
+
+    private synchronized boolean isProgressBefore(LogPoint target, Predicate<LogPoint> isInHistory) {
+        return reusable != null
+                && isInHistory.test(reusable.getPoint())
+                && reusable.getPoint().canPrecede(target);
+    }
+
+    /** Returns the known damage of a file of details that a checkpoint or a state still uses, if any. */
+    public @Nullable DamagedFileException findDetailsDamage() {
+        return dataFiles.findDetailsDamage();
     }
 
     public boolean hasFailedReads() {
@@ -139,7 +176,7 @@ public final class CheckpointStore implements AutoCloseable {
     /** Returns the failed read of a file of details that has not been repeated successfully, if any. */
     public @Nullable UnreadableFileException findUnreadableDetails() {
         for (DataFile file : dataFiles.listUnreadableFiles()) {
-            if (DataFile.Kind.DETAILS.parseId(file.getName()) >= 0) {
+            if (file.hasDetailsInUse()) {
                 return file.getReadFailure();
             }
         }
@@ -219,6 +256,24 @@ public final class CheckpointStore implements AutoCloseable {
         }
     }
 
+    /**
+     * Durably deletes the stored checkpoint, and keeps the progress that {@code writer} has saved. Does nothing once that
+     * is closed. Blocks.
+     */
+    public void discardBeforeProgress(CheckpointWriter writer) {
+        synchronized (manifestLock) {
+            if (writer.isClosed() || getPoint().index() == 0) {
+                return;
+            }
+            fileSystem.delete(MANIFEST_NAME);
+            fileSystem.syncDirectory();
+            synchronized (this) {
+                current.close();
+                current = Checkpoint.createEmpty();
+            }
+        }
+    }
+
     /** Returns the size of all data files, including those that only readers and writers still use. */
     public long getDiskBytes() {
         return dataFiles.getTotalBytes();
@@ -231,6 +286,21 @@ public final class CheckpointStore implements AutoCloseable {
     public void markSuspect() {
         synchronized (manifestLock) {
             markSuspect(fileSystem);
+        }
+    }
+
+    /** Is {@link #markSuspect()}, but for damaged details the next {@link #open} verifies only their file. */
+    public void recordDamage(DamagedFileException foundDamage) {
+        long fileId = parseDetailsFileId(foundDamage.getPath());
+        if (fileId < 0) {
+            markSuspect();
+            return;
+        }
+        synchronized (manifestLock) {
+            fileSystem
+                    .create(DataFile.getDamageMarkerName(DataFile.Kind.DETAILS.formatName(fileId)))
+                    .close();
+            fileSystem.syncDirectory();
         }
     }
 
@@ -311,17 +381,29 @@ public final class CheckpointStore implements AutoCloseable {
         }
     }
 
-    private synchronized void load(Executor background) {
+    private synchronized void load(Executor background, boolean acceptsDamagedDetails) {
         List<String> names = fileSystem.listFiles();
         List<DataFile> files = dataFiles.register(names);
         boolean isSuspect = names.contains(SUSPECT_NAME);
+        Set<String> markerNames =
+                names.stream().filter(DataFile::isDamageMarker).collect(Collectors.toCollection(TreeSet::new));
+        Function<Checkpoint, List<DamagedFileException>> verifier = checkpoint -> isSuspect || !markerNames.isEmpty()
+                ? ExtentVerifier.findDamages(
+                        checkpoint.getManifest(),
+                        file -> isSuspect || markerNames.contains(DataFile.getDamageMarkerName(file.getName())),
+                        background)
+                : List.of();
         if (names.contains(MANIFEST_NAME)) {
-            loadCurrent(files, isSuspect, background);
+            loadCurrent(files, verifier, acceptsDamagedDetails);
         }
-        if (names.contains(PROGRESS_NAME) && (isSuspect || !tryLoadProgress(files))) {
+        if (names.contains(PROGRESS_NAME) && (isSuspect || !tryLoadProgress(files, verifier))) {
             fileSystem.delete(PROGRESS_NAME);
         }
-        if (isSuspect && damage == null && !hasFailedReads()) {
+        files.stream()
+                .filter(DataFile::isDamaged)
+                .forEach(file -> markerNames.remove(DataFile.getDamageMarkerName(file.getName())));
+        markerNames.forEach(fileSystem::delete);
+        if (isSuspect && damage == null && findDetailsDamage() == null && !hasFailedReads()) {
             fileSystem.delete(SUSPECT_NAME);
         }
         if (names.contains(TEMPORARY_NAME)) {
@@ -338,13 +420,15 @@ public final class CheckpointStore implements AutoCloseable {
         }
     }
 
-    private synchronized void loadCurrent(List<DataFile> files, boolean isSuspect, Executor background) {
+    private synchronized void loadCurrent(
+            List<DataFile> files,
+            Function<Checkpoint, List<DamagedFileException>> verifier,
+            boolean acceptsDamagedDetails) {
         List<DamagedFileException> damages = new ArrayList<>();
         try {
             Checkpoint checkpoint = readCheckpoint(MANIFEST_NAME, files, damages);
-            if (isSuspect) {
-                damages.addAll(ExtentVerifier.findDamages(checkpoint.getManifest(), background));
-            }
+            damages.addAll(verifier.apply(checkpoint));
+            damages.removeIf(found -> acceptsDamagedDetails && isDetailsFile(found.getPath()));
             if (damages.isEmpty()) {
                 current = checkpoint;
             } else {
@@ -359,12 +443,14 @@ public final class CheckpointStore implements AutoCloseable {
     }
 
     /** Saved progress only saves time, so its damage is not reported. */
-    private synchronized boolean tryLoadProgress(List<DataFile> files) {
+    private synchronized boolean tryLoadProgress(
+            List<DataFile> files, Function<Checkpoint, List<DamagedFileException>> verifier) {
         try {
             Checkpoint progress = readCheckpoint(PROGRESS_NAME, files, new ArrayList<>());
             // A power loss can undo the deletion of progress that a commit has superseded.
             boolean isNewer = progress.getPoint().index() > getPoint().index();
             if (isNewer) {
+                var _ = verifier.apply(progress);
                 setReusable(progress);
             } else {
                 progress.close();
@@ -385,7 +471,7 @@ public final class CheckpointStore implements AutoCloseable {
                     id -> dataFiles.resolve(DataFile.Kind.DETAILS, id, files)));
         } finally {
             for (DataFile missingFile : files.subList(existingCount, files.size())) {
-                damages.add(missingFile.reportDamage(0, "the file is missing"));
+                damages.add(missingFile.reportMissing());
             }
         }
     }

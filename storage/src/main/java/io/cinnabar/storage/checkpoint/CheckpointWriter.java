@@ -80,24 +80,28 @@ public final class CheckpointWriter implements AutoCloseable {
         finishedPartitions.set(0, Checkpoint.PARTITION_COUNT);
     }
 
-    /** Replaces the details by runs with ascending ids up to the point's position, and retains their files. */
+    /** Returns the images written so far, as the base of a later checkpoint. This writer must be open. */
+    public synchronized Checkpoint acquireImages() {
+        return new Checkpoint(new Manifest(point, formatVersion, 0, 0, List.copyOf(images), List.of()));
+    }
+
+    /** Replaces the details by runs with ascending ids up to the stored point's position, and retains their files. */
     public synchronized void setDetails(List<DetailsRun> newRuns) {
         if (!isClosed) {
+            newRuns.forEach(run -> run.getFile().retain());
+            releaseRuns();
             runs = List.copyOf(newRuns);
-            for (DataFile file :
-                    runs.stream().map(DetailsRun::getFile).distinct().toList()) {
-                file.retain();
-                retainedFiles.add(file);
-            }
         }
     }
 
     /**
      * Durably stores the finished partitions, the base's others, and the details, for {@link
-     * CheckpointStore#acquireReusable}. Blocks.
+     * CheckpointStore#acquireBase}. Blocks.
+     *
+     * @param detailsPoint this writer's point or a later one; a run may lack the details that were released by then
      */
-    public void saveProgress() {
-        publish(CheckpointStore.PROGRESS_NAME, 0, base.getCompletePosition());
+    public void saveProgress(LogPoint detailsPoint) {
+        publish(CheckpointStore.PROGRESS_NAME, detailsPoint, 0, base.getCompletePosition());
     }
 
     /**
@@ -112,7 +116,7 @@ public final class CheckpointWriter implements AutoCloseable {
             }
         }
         try {
-            return publish(CheckpointStore.MANIFEST_NAME, digest, point.position());
+            return publish(CheckpointStore.MANIFEST_NAME, point, digest, point.position());
         } finally {
             close();
         }
@@ -129,6 +133,7 @@ public final class CheckpointWriter implements AutoCloseable {
         }
         appender.close();
         retainedFiles.forEach(DataFile::release);
+        releaseRuns();
         base.close();
     }
 
@@ -136,14 +141,18 @@ public final class CheckpointWriter implements AutoCloseable {
         return isClosed;
     }
 
-    private boolean publish(String name, long digest, long completePosition) {
+    private synchronized void releaseRuns() {
+        runs.forEach(run -> run.getFile().release());
+    }
+
+    private boolean publish(String name, LogPoint storedPoint, long digest, long completePosition) {
         Checkpoint checkpoint;
         synchronized (this) {
             if (isClosed) {
                 return false;
             }
             checkpoint = new Checkpoint(
-                    new Manifest(point, formatVersion, digest, completePosition, List.copyOf(images), runs));
+                    new Manifest(storedPoint, formatVersion, digest, completePosition, List.copyOf(images), runs));
         }
         try (checkpoint) {
             checkpoint.getManifest().forEachExtent(Extent::sync);

@@ -47,6 +47,8 @@ public final class DataFile {
         }
     }
 
+    private static final String DAMAGE_MARKER_SUFFIX = ".damaged";
+
     private record FailedRead(UnreadableFileException failure, int byteCount) {}
 
     private final DataFiles owner;
@@ -60,6 +62,7 @@ public final class DataFile {
     private volatile long syncedLength;
     private volatile @Nullable DamagedFileException damage;
     private volatile @Nullable FileHandle handle;
+    private volatile boolean isMissing;
 
     /** Serializes syncs, so that a failure is seen by every caller whose writes it may have lost. */
     private final Object syncLock = new Object();
@@ -109,7 +112,27 @@ public final class DataFile {
         return newDamage;
     }
 
-    long getId() {
+    /** Marks a file that a manifest lists and the directory lacks. */
+    DamagedFileException reportMissing() {
+        isMissing = true;
+        return reportDamage(0, "the file is missing");
+    }
+
+    /** Returns the name of the empty file that makes the next start verify the data file {@code dataFileName}. */
+    static String getDamageMarkerName(String dataFileName) {
+        return dataFileName + DAMAGE_MARKER_SUFFIX;
+    }
+
+    static boolean isDamageMarker(String fileName) {
+        return fileName.endsWith(Kind.DETAILS.suffix + DAMAGE_MARKER_SUFFIX);
+    }
+
+    /** Returns whether this file holds details, and is not being deleted. */
+    boolean hasDetailsInUse() {
+        return referenceCount.get() > 0 && name.endsWith(Kind.DETAILS.suffix);
+    }
+
+    public long getId() {
         return id;
     }
 
@@ -167,6 +190,9 @@ public final class DataFile {
      * @throws UnreadableFileException after marking the file until {@link #retryFailedRead} succeeds
      */
     void read(long position, byte[] target, int byteCount, boolean isCached) {
+        if (isMissing) {
+            throw reportMissing();
+        }
         FileHandle source = getHandle();
         int actualBytes;
         try {

@@ -1,11 +1,13 @@
 package io.cinnabar.storage.checkpoint;
 
+import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileSystem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** All data files of a store. Thread-safe. */
 final class DataFiles {
@@ -76,6 +78,15 @@ final class DataFiles {
                 .toList();
     }
 
+    synchronized @Nullable DamagedFileException findDetailsDamage() {
+        for (DataFile file : filesByName.values()) {
+            if (file.getDamage() != null && file.hasDetailsInUse()) {
+                return file.getDamage();
+            }
+        }
+        return null;
+    }
+
     synchronized long getTotalBytes() {
         long totalBytes = 0;
         for (DataFile file : filesByName.values()) {
@@ -100,6 +111,9 @@ final class DataFiles {
         background.execute(() -> {
             file.close();
             fileSystem.deleteUnused(file.getName());
+            if (file.getDamage() != null) {
+                fileSystem.delete(DataFile.getDamageMarkerName(file.getName()));
+            }
             synchronized (this) {
                 filesByName.remove(file.getName());
             }

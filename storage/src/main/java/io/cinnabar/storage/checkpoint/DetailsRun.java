@@ -4,6 +4,7 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.StorageException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
@@ -68,6 +69,18 @@ public final class DetailsRun {
         Extent extent = appender.append(array, 0, records.getLength());
         DetailsRun run = new DetailsRun(extent, DetailsRecords.getId(array, 0), id, recordBytes, recordCount, 0);
         run.loadedIndex = Arrays.copyOfRange(array, recordBytes, records.getLength());
+        return run;
+    }
+
+    /** Is {@link #write}, and syncs the run. */
+    public static DetailsRun writeSynced(FileAppender appender, ByteWriter records) {
+        DetailsRun run = write(appender, records);
+        try {
+            run.extent.sync();
+        } catch (StorageException e) {
+            run.getFile().release();
+            throw e;
+        }
         return run;
     }
 
@@ -141,7 +154,7 @@ public final class DetailsRun {
         byte[] index = getIndex();
         int block = findBlock(index, id);
         readBlocks(index, block, block, scratch, /* isCached= */ true);
-        int offset = findRecord(scratch, 0, id);
+        int offset = findRecord(scratch.getArray(), 0, scratch.getLength(), id);
         if (offset < 0 || DetailsRecords.getLength(scratch.getArray(), offset) != length) {
             throw reportAbsence(id);
         }
@@ -149,38 +162,51 @@ public final class DetailsRun {
     }
 
     /**
-     * Appends the records of ascending ids from {@code ids[fromIndex]} on, until {@code target} has {@code minLength}
-     * bytes or this run lacks one. Returns the index of the first id that it did not append.
+     * Appends the records of the ascending ids from {@code ids[fromIndex]} on that one read of the file covers, until
+     * {@code target} has {@code minLength} bytes. Returns the index of the first id that it neither appended nor skipped.
      */
     public int readRecords(
-            long[] ids, int fromIndex, int toIndex, int minLength, ByteWriter target, ByteWriter scratch) {
-        byte[] index = getIndex();
+            long[] ids,
+            int fromIndex,
+            int toIndex,
+            int minLength,
+            ByteWriter target,
+            ByteWriter scratch,
+            MissingRecordHandler handler) {
+        int found = Arrays.binarySearch(ids, fromIndex, toIndex, lastId);
+        int endIndex = found >= 0 ? found + 1 : -found - 1;
+        if (endIndex == fromIndex || target.getLength() >= minLength) {
+            return fromIndex;
+        }
+        byte[] index;
+        int block;
+        try {
+            index = getIndex();
+            block = findBlock(index, ids[fromIndex]);
+            int maxBlock = block + Math.min(minLength - target.getLength(), MAX_READ_BYTES) / BLOCK_BYTES;
+            endIndex = findReadEnd(index, ids, fromIndex, endIndex, block, maxBlock);
+            readBlocks(index, block, findBlock(index, ids[endIndex - 1]), scratch, /* isCached= */ false);
+        } catch (DamagedFileException e) {
+            Arrays.stream(ids, fromIndex, endIndex).forEach(id -> handler.skipDamaged(id, e));
+            return endIndex;
+        }
+        byte[] array = scratch.getArray();
+        int readOffset = getBlockOffset(index, block);
         int next = fromIndex;
-        while (next < toIndex && ids[next] <= lastId && target.getLength() < minLength) {
-            int firstBlock = findBlock(index, ids[next]);
-            int lastBlock = firstBlock;
-            int maxBlock = firstBlock + Math.min(minLength - target.getLength(), MAX_READ_BYTES) / BLOCK_BYTES;
-            int end = next + 1;
-            for (; end < toIndex && ids[end] <= lastId; end++) {
-                int block = lastBlock;
-                while (block + 1 < getBlockCount(index) && getBlockId(index, block + 1) <= ids[end]) {
-                    block++;
-                }
-                if (block > maxBlock || block > lastBlock + MAX_GAP_BLOCKS) {
+        for (int offset = 0; next < endIndex && target.getLength() < minLength; next++) {
+            // Each search stays within one block, so that a damaged length hides only the rest of that.
+            block = advanceBlock(index, block, ids[next]);
+            offset = Math.max(offset, getBlockOffset(index, block) - readOffset);
+            try {
+                int recordOffset = findRecord(array, offset, getBlockOffset(index, block + 1) - readOffset, ids[next]);
+                if (recordOffset >= 0) {
+                    offset = recordOffset + DetailsRecords.getRecordBytes(array, recordOffset);
+                    target.writeBytes(array, recordOffset, offset - recordOffset);
+                } else if (!handler.skipAbsent(ids[next])) {
                     break;
                 }
-                lastBlock = block;
-            }
-            readBlocks(index, firstBlock, lastBlock, scratch, /* isCached= */ false);
-            for (int offset = 0; next < end && target.getLength() < minLength; next++) {
-                offset = findRecord(scratch, offset, ids[next]);
-                if (offset < 0) {
-                    extent.read(scratch); // Throws if damage hides the id.
-                    return next;
-                }
-                int byteCount = DetailsRecords.getRecordBytes(scratch.getArray(), offset);
-                target.writeBytes(scratch.getArray(), offset, byteCount);
-                offset += byteCount;
+            } catch (DamagedFileException e) {
+                handler.skipDamaged(ids[next], e);
             }
         }
         return next;
@@ -215,17 +241,50 @@ public final class DetailsRun {
         return run;
     }
 
-    /** Returns the offset of the verified record of {@code id}, at or after {@code fromOffset}, or -1. */
-    private int findRecord(ByteWriter records, int fromOffset, long id) {
-        byte[] array = records.getArray();
-        int end = records.getLength();
-        for (int offset = fromOffset; offset < end; offset += DetailsRecords.getRecordBytes(array, offset)) {
-            if (DetailsRecords.getId(array, requireComplete(array, offset, end)) == id) {
-                requireIntact(array, offset);
-                return offset;
+    /** Returns the offset of the verified record of {@code id} between the offsets, or -1 if no damage can hide it. */
+    private int findRecord(byte[] array, int fromOffset, int endOffset, long id) {
+        // The only record that can be that of the id, if its own id is damaged.
+        int suspectOffset = -1;
+        boolean isSuspectDamaged = false;
+        for (int offset = fromOffset; offset < endOffset; offset += DetailsRecords.getRecordBytes(array, offset)) {
+            long recordId = DetailsRecords.getId(array, requireComplete(array, offset, endOffset));
+            if (recordId >= id && DetailsRecords.isIntact(array, offset)) {
+                if (recordId == id) {
+                    return offset;
+                }
+                break;
+            }
+            if (!isSuspectDamaged) {
+                suspectOffset = offset;
+                isSuspectDamaged = recordId >= id;
             }
         }
+        if (suspectOffset >= 0) {
+            requireIntact(array, suspectOffset);
+        }
         return -1;
+    }
+
+    /** Returns the index of the first id that a read from {@code firstBlock} on should not cover. */
+    private static int findReadEnd(byte[] index, long[] ids, int fromIndex, int toIndex, int firstBlock, int maxBlock) {
+        int endIndex = fromIndex + 1;
+        for (int lastBlock = firstBlock; endIndex < toIndex; endIndex++) {
+            int block = advanceBlock(index, lastBlock, ids[endIndex]);
+            if (block > maxBlock || block > lastBlock + MAX_GAP_BLOCKS) {
+                break;
+            }
+            lastBlock = block;
+        }
+        return endIndex;
+    }
+
+    /** Is {@link #findBlock} for an id that is in {@code fromBlock} or soon after it. */
+    private static int advanceBlock(byte[] index, int fromBlock, long id) {
+        int block = fromBlock;
+        while (block + 1 < getBlockCount(index) && getBlockId(index, block + 1) <= id) {
+            block++;
+        }
+        return block;
     }
 
     private void requireIntact(byte[] array, int offset) {

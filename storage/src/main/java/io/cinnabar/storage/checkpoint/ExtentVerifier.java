@@ -10,8 +10,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 
-/** Reads every extent of a manifest. Several threads keep the disk busy. */
+/** Reads the extents that a manifest lists in some files. Several threads keep the disk busy. */
 final class ExtentVerifier {
     private static final int BACKGROUND_TASK_COUNT = 5;
 
@@ -25,9 +26,14 @@ final class ExtentVerifier {
      * Blocks, and reads on the calling thread too, so it ends even if {@code background} runs nothing meanwhile. A file
      * that cannot be read is only marked.
      */
-    static List<DamagedFileException> findDamages(Manifest manifest, Executor background) {
+    static List<DamagedFileException> findDamages(
+            Manifest manifest, Predicate<DataFile> fileFilter, Executor background) {
         ExtentVerifier verifier = new ExtentVerifier();
-        manifest.forEachExtent(verifier.unclaimed::add);
+        manifest.forEachExtent(extent -> {
+            if (fileFilter.test(extent.file())) {
+                verifier.unclaimed.add(extent);
+            }
+        });
         int extentCount = verifier.unclaimed.size();
         for (int task = 0; task < BACKGROUND_TASK_COUNT; task++) {
             background.execute(verifier::verifyUnclaimed);

@@ -1,5 +1,7 @@
 package io.cinnabar.storage.file;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -68,6 +70,14 @@ public interface FileSystem {
      */
     default int restoreLostFiles(Predicate<String> nameFilter) {
         return 0;
+    }
+
+    /**
+     * Returns memory outside this directory, initially zero. For a running replica it outlasts the process, and lasts at
+     * most until the next boot.
+     */
+    default MemorySegment mapRuntimeMemory(String name, int byteCount) {
+        return Arena.ofAuto().allocate(byteCount, Long.BYTES);
     }
 
     /** Returns the content of a small file. */

@@ -1,5 +1,6 @@
 package io.cinnabar.storage.file;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class GuardedFileSystem implements FileSystem {
     private static final int MAX_ATTEMPT_COUNT = 100;
 
     private final DiskFileSystem disk;
+    private final RuntimeDirectory runtimeDirectory;
     private final Predicate<String> isOpenedLazily;
 
     /** Changed only under the monitor of this, which orders a change of name with a restore. */
@@ -39,8 +41,9 @@ public final class GuardedFileSystem implements FileSystem {
     private final AtomicInteger restoredCount = new AtomicInteger();
 
     /** @param isOpenedLazily selects the files that are needed although they may not be opened for a long time */
-    public GuardedFileSystem(DiskFileSystem disk, Predicate<String> isOpenedLazily) {
+    public GuardedFileSystem(DiskFileSystem disk, RuntimeDirectory runtimeDirectory, Predicate<String> isOpenedLazily) {
         this.disk = disk;
+        this.runtimeDirectory = runtimeDirectory;
         this.isOpenedLazily = isOpenedLazily;
     }
 
@@ -160,6 +163,11 @@ public final class GuardedFileSystem implements FileSystem {
     public FileIdentity getIdentity(String name) {
         requireSameDirectory();
         return callWithFile(name, () -> disk.getIdentity(name));
+    }
+
+    @Override
+    public MemorySegment mapRuntimeMemory(String name, int byteCount) {
+        return runtimeDirectory.mapFile(getDirectoryPath(), name, byteCount);
     }
 
     /** Outlasts a concurrent deletion, since a failure would stop the replica and close every deleted file. */

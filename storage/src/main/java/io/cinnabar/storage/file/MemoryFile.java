@@ -81,6 +81,10 @@ final class MemoryFile {
                 applyTornWrite(write, random);
             }
         }
+        discardUnsyncedChanges();
+    }
+
+    void discardUnsyncedChanges() {
         unsyncedChanges.clear();
         visible = new Content(Arrays.copyOf(durable.bytes, durable.size));
     }

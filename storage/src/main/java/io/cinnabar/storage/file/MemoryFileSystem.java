@@ -1,5 +1,6 @@
 package io.cinnabar.storage.file;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,6 +43,7 @@ public final class MemoryFileSystem implements FileSystem {
     private final SortedMap<String, MemoryFile> files = new TreeMap<>();
     private final SortedMap<String, MemoryFile> durableFiles = new TreeMap<>();
     private final List<Link> unsyncedLinks = new ArrayList<>();
+    private final Map<String, MemorySegment> runtimeMemory = new TreeMap<>();
 
     private long createdFileCount;
     private long operationCount;
@@ -120,6 +122,7 @@ public final class MemoryFileSystem implements FileSystem {
     /** Restarts, and keeps a random subset of the unsynced sectors and directory operations. */
     public synchronized void losePower() {
         restart();
+        runtimeMemory.clear();
         for (Link link : unsyncedLinks) {
             if (random.nextBoolean()) {
                 applyLink(durableFiles, link);
@@ -129,6 +132,11 @@ public final class MemoryFileSystem implements FileSystem {
         files.clear();
         files.putAll(durableFiles);
         files.values().forEach(file -> file.loseUnsyncedChanges(random));
+    }
+
+    /** Undoes every unsynced write, which {@link #losePower} does only at random. */
+    public synchronized void discardUnsyncedData() {
+        files.values().forEach(MemoryFile::discardUnsyncedChanges);
     }
 
     public synchronized void flipBit(String name, long bitOffset) {
@@ -163,8 +171,20 @@ public final class MemoryFileSystem implements FileSystem {
         return copy;
     }
 
-    /** Restarts with the durable content of {@code image}. */
+    @Override
+    public synchronized MemorySegment mapRuntimeMemory(String name, int byteCount) {
+        return runtimeMemory.computeIfAbsent(
+                name, _ -> MemorySegment.ofArray(new long[Math.ceilDiv(byteCount, Long.BYTES)]));
+    }
+
+    /** Reboots with the durable content of {@code image}. */
     public synchronized void restore(Image image, RestoreMode mode) {
+        restoreWithoutReboot(image, mode);
+        runtimeMemory.clear();
+    }
+
+    /** Is {@link #restore}, but keeps the memory of {@link #mapRuntimeMemory}. */
+    public synchronized void restoreWithoutReboot(Image image, RestoreMode mode) {
         restart();
         hasLostSyncedData = true;
         if (mode != RestoreMode.OVERWRITE_IN_PLACE) {

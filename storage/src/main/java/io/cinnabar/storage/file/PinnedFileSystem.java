@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * deleted it: an open descriptor keeps its blocks, and a shared lock keeps {@link DiskFileSystem#deleteUnused} from
  * truncating it. Nothing is written to the directory, so any user who can read the files can do this without a trace.
  */
-public final class PinnedFileSystem implements FileSystem, AutoCloseable {
+public final class PinnedFileSystem extends UnmodifiableFileSystem implements AutoCloseable {
     private final Path directory;
     private final Map<String, PinnedFile> handles = new ConcurrentSkipListMap<>();
 
@@ -81,40 +81,7 @@ public final class PinnedFileSystem implements FileSystem, AutoCloseable {
     }
 
     @Override
-    public void syncDirectory() {}
-
-    @Override
-    public long getFreeBytes() {
-        return 0;
-    }
-
-    @Override
-    public FileHandle create(String name) {
-        throw createUnsupportedError("create", name);
-    }
-
-    @Override
-    public void rename(String sourceName, String targetName) {
-        throw createUnsupportedError("rename", sourceName);
-    }
-
-    @Override
-    public FileIdentity getIdentity(String name) {
-        throw createUnsupportedError("stat", name);
-    }
-
-    @Override
-    public DirectoryLock lock(String name) {
-        throw createUnsupportedError("lock", name);
-    }
-
-    @Override
     public void close() {
         listFiles().forEach(this::delete);
-    }
-
-    private StorageException createUnsupportedError(String operation, String name) {
-        return new StorageException(
-                "%s of file=%s is not possible in a read-only view".formatted(operation, getPath(name)));
     }
 }

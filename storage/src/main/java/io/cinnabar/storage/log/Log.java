@@ -53,7 +53,7 @@ public final class Log implements AutoCloseable {
      * @throws UnreadableFileException if an I/O error hides entries that the checkpoint lacks
      */
     public static OpenedLog open(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint) {
-        return new LogLoader(fileSystem, settings, checkpoint, LogLoader.Mode.NORMAL).load();
+        return new LogLoader(fileSystem, settings, checkpoint, /* allowsLaterStart= */ false).load();
     }
 
     /**
@@ -61,25 +61,7 @@ public final class Log implements AutoCloseable {
      * as damaged, but kept: it may be the only copy of its entries, and can continue a peer's snapshot.
      */
     public static OpenedLog openWithoutCheckpoint(FileSystem fileSystem, LogSettings settings) {
-        return new LogLoader(fileSystem, settings, LogPoint.ORIGIN, LogLoader.Mode.LATER_START).load();
-    }
-
-    /**
-     * Is {@link #open} for a log that may be the only copy of its entries. It verifies all entries after the checkpoint,
-     * and starts after the last damage that a committed entry follows; see {@link #needsLaterCheckpoint}.
-     */
-    public static OpenedLog openIntactSuffix(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint) {
-        OpenedLog opened = new LogLoader(fileSystem, settings, checkpoint, LogLoader.Mode.INTACT_SUFFIX).load();
-        if (!opened.isDamaged() || opened.getLastIndex() > checkpoint.index()) {
-            return opened;
-        }
-        opened.log().close();
-        return openIntactPrefix(fileSystem, settings, checkpoint);
-    }
-
-    /** Is {@link #open}, but verifies all entries after the checkpoint, and ends before the first damaged or missing one. */
-    public static OpenedLog openIntactPrefix(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint) {
-        return new LogLoader(fileSystem, settings, checkpoint, LogLoader.Mode.INTACT_PREFIX).load();
+        return new LogLoader(fileSystem, settings, LogPoint.ORIGIN, /* allowsLaterStart= */ true).load();
     }
 
     /**
@@ -169,11 +151,6 @@ public final class Log implements AutoCloseable {
     /** Returns the lowest readable index, apart from the entries before a skip. */
     public long getFirstIndex() {
         return files.getFirstIndex();
-    }
-
-    /** Returns whether {@link #openIntactSuffix} has left out entries that the checkpoint lacks too. */
-    public boolean needsLaterCheckpoint() {
-        return files.needsLaterCheckpoint();
     }
 
     /** Returns the highest index that is both synced and committed. */

@@ -9,6 +9,7 @@ import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,6 @@ final class LogFile implements AutoCloseable {
     private final BatchIndex batchIndex = new BatchIndex();
 
     private volatile @Nullable LogFileHeader header;
-    private volatile @Nullable BatchLocation batchAfterDamage;
     private volatile int sectorCount;
     private volatile int endSector = FIRST_DATA_SECTOR;
     private volatile long lastIndex;
@@ -157,18 +157,24 @@ final class LogFile implements AutoCloseable {
         sectorCount = expectedSectorCount;
     }
 
+    /** Makes every remaining sector of a truncated file readable. The file must not be written afterwards. */
+    void includePartialBlock() {
+        sectorCount = (int) Math.min(handle.getSize() / FileSystem.SECTOR_BYTES, sectorCount + Sectors.PER_BLOCK - 1L);
+    }
+
     /**
-     * Derives a header in memory from the first batch, and returns whether that is intact. The header does not say how
-     * this file continues older ones, so those must not be used with it.
+     * Derives a header in memory from the first batch whose start is intact, and returns whether there is one. The header
+     * does not say how this file continues older ones.
      */
     boolean deriveHeader() {
-        Sectors sectors = read(FIRST_DATA_SECTOR, FIRST_DATA_SECTOR + 1);
-        if (!sectors.isLive(FIRST_DATA_SECTOR, number)) {
+        int sector = findBatchSector(FIRST_DATA_SECTOR);
+        if (sector >= sectorCount) {
             return false;
         }
+        Sectors sectors = read(sector, sector + 1);
         byte[] indexBytes = new byte[Long.BYTES];
-        sectors.copyPayload(FIRST_DATA_SECTOR, BatchReader.HEADER_BYTES, indexBytes, 0, indexBytes.length);
-        long firstIndex = Bytes.getLong(indexBytes, 0);
+        sectors.copyPayload(sector, BatchReader.HEADER_BYTES, indexBytes, 0, indexBytes.length);
+        long firstIndex = Bytes.getLong(indexBytes, 0) - sectors.getEntryOffset(sector);
         long resetTerm = firstIndex == 1 ? LogFileHeader.ORIGIN_TERM : LogFileHeader.NO_RESET;
         header = new LogFileHeader(firstIndex, 0, resetTerm, 0, sectorCount, SkipPoint.NONE);
         return true;
@@ -177,22 +183,28 @@ final class LogFile implements AutoCloseable {
     /** Returns the first batch that starts after {@code damagedSector}, or null. */
     @Nullable
     BatchLocation findBatchAfter(int damagedSector) {
-        int sector = damagedSector + 1;
+        int sector = findBatchSector(damagedSector + 1);
+        return sector < sectorCount ? readLocation(sector) : null;
+    }
+
+    private int findBatchSector(int fromSector) {
+        return findSector(
+                fromSector,
+                (sectors, sector) -> sectors.isLive(sector, number) && sectors.getBatchStart(sector) == sector);
+    }
+
+    /** Returns the first matching sector from {@code fromSector} on, or the sector count. */
+    int findSector(int fromSector, BiPredicate<Sectors, Integer> condition) {
+        int sector = fromSector;
         while (sector < sectorCount) {
             int limitSector = Math.min(sectorCount, sector + Sectors.MAX_PER_WRITE);
-            Sectors sectors = read(sector, limitSector);
-            for (; sector < limitSector; sector++) {
-                if (sectors.isLive(sector, number) && sectors.getBatchStart(sector) == sector) {
-                    return new BatchLocation(sector, getFirstIndex() + sectors.getEntryOffset(sector));
+            for (Sectors sectors = read(sector, limitSector); sector < limitSector; sector++) {
+                if (condition.test(sectors, sector)) {
+                    return sector;
                 }
             }
         }
-        return null;
-    }
-
-    /** Makes reads of this and later batches start no earlier, since the preceding sectors are damaged. */
-    void setBatchAfterDamage(BatchLocation location) {
-        batchAfterDamage = location;
+        return sectorCount;
     }
 
     /** Durably turns a spare file into the last file of the log. */
@@ -311,9 +323,7 @@ final class LogFile implements AutoCloseable {
     }
 
     private BatchLocation findFloor(long index) {
-        BatchLocation floor = batchIndex.findFloor(index, new BatchLocation(FIRST_DATA_SECTOR, getFirstIndex()));
-        BatchLocation limit = batchAfterDamage;
-        return limit != null && limit.firstIndex() <= index && limit.sector() > floor.sector() ? limit : floor;
+        return batchIndex.findFloor(index, new BatchLocation(FIRST_DATA_SECTOR, getFirstIndex()));
     }
 
     private BatchLocation findHigher(long index) {

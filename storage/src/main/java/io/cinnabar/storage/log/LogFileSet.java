@@ -30,9 +30,6 @@ final class LogFileSet implements AutoCloseable {
 
     private long firstIndex;
 
-    /** The entries below it precede damage. They are not read, but stay on the disk until a checkpoint replaces them. */
-    private long suffixIndex;
-
     private long examinedReadableIndex;
     private long checkpointIndex;
     private long retainIndex = Long.MAX_VALUE;
@@ -52,7 +49,6 @@ final class LogFileSet implements AutoCloseable {
         if (file.getHeader().isReset()) {
             replacedFiles.addAll(usedFiles);
             usedFiles.clear();
-            suffixIndex = 0;
             long firstRemovedIndex = file.getHeader().hasGap() ? lastReadableIndex + 1 : 0;
             replacedFiles.forEach(replacedFile -> replacedFile.removeEntriesFrom(firstRemovedIndex));
             lastReadableIndex = file.getFirstIndex() - 1;
@@ -64,16 +60,6 @@ final class LogFileSet implements AutoCloseable {
         updateFirstIndex();
     }
 
-    synchronized void hideEntriesBefore(long index) {
-        suffixIndex = index;
-        updateFirstIndex();
-    }
-
-    /** See {@link Log#needsLaterCheckpoint}. */
-    synchronized boolean needsLaterCheckpoint() {
-        return suffixIndex > checkpointIndex + 1;
-    }
-
     synchronized void addSpareFile(LogFile file) {
         spareFiles.add(file);
     }
@@ -82,7 +68,6 @@ final class LogFileSet implements AutoCloseable {
     synchronized List<LogFile> removeUsedFiles() {
         List<LogFile> removedFiles = List.copyOf(usedFiles);
         usedFiles.clear();
-        suffixIndex = 0;
         firstIndex = checkpointIndex + 1;
         return removedFiles;
     }
@@ -97,9 +82,6 @@ final class LogFileSet implements AutoCloseable {
     }
 
     synchronized @Nullable LogFile findFile(long index) {
-        if (index < suffixIndex) {
-            return null;
-        }
         for (LogFile file : usedFiles.reversed()) {
             if (file.getFirstIndex() <= index) {
                 return index <= file.getLastIndex() ? file : null;
@@ -256,7 +238,6 @@ final class LogFileSet implements AutoCloseable {
         for (LogFile file : usedFiles) {
             firstIndex = Math.min(firstIndex, file.getFirstIndex());
         }
-        firstIndex = Math.max(firstIndex, suffixIndex);
     }
 
     private static long sumFileBytes(Iterable<LogFile> files) {

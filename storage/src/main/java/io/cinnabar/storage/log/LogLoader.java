@@ -1,6 +1,5 @@
 package io.cinnabar.storage.log;
 
-import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -20,7 +19,7 @@ final class LogLoader {
     private final FileSystem fileSystem;
     private final LogSettings settings;
     private final LogPoint checkpoint;
-    private final Mode mode;
+    private final boolean allowsLaterStart;
     private final LogFileSet files;
     private final LogReader reader;
     private final List<LogFile> openedFiles = new ArrayList<>();
@@ -31,7 +30,6 @@ final class LogLoader {
 
     private int nextFileNumber = 1;
     private int tornEndSector;
-    private boolean hasDerivedHeader;
     private @Nullable String damage;
 
     /** Why the files older than the loaded ones are unusable. It is damage only if their entries are needed. */
@@ -40,16 +38,8 @@ final class LogLoader {
     /** Set if that reason is an I/O error, which must not cost a needed entry. */
     private @Nullable UnreadableFileException headerReadFailure;
 
-    /** What is kept of a log that does not continue the checkpoint without damage. */
-    enum Mode {
-        NORMAL,
-        LATER_START,
-        INTACT_SUFFIX,
-        INTACT_PREFIX
-    }
-
-    LogLoader(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint, Mode mode) {
-        this.mode = mode;
+    LogLoader(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint, boolean allowsLaterStart) {
+        this.allowsLaterStart = allowsLaterStart;
         this.fileSystem = fileSystem;
         this.settings = settings;
         this.checkpoint = checkpoint;
@@ -90,7 +80,7 @@ final class LogLoader {
                 && (usedFiles.isEmpty() || !usedFiles.getLast().getHeader().isReset())) {
             int expectedNumber = nextFileNumber - 1 - usedFiles.size() - spareFiles.size();
             LogFile file = openFile(expectedNumber, numbers.getLast(), usedFiles.isEmpty());
-            if (file == null && !usedFiles.isEmpty() && !isAfterPrefix(usedFiles.getLast())) {
+            if (file == null && !usedFiles.isEmpty()) {
                 break;
             }
             if (file == null) {
@@ -99,7 +89,6 @@ final class LogLoader {
                 tailReadFailure = headerReadFailure == null ? tailReadFailure : headerReadFailure;
                 headerReadFailure = null;
                 dropFiles(spareFiles);
-                dropFiles(usedFiles);
                 if (numbers.getLast() == expectedNumber) {
                     droppedNames.add(LogFile.getName(numbers.removeLast()));
                 }
@@ -108,9 +97,6 @@ final class LogLoader {
             }
             (file.isSpare() ? spareFiles : usedFiles).add(file);
             numbers.removeLast();
-            if (hasDerivedHeader) {
-                break;
-            }
         }
         // No used file follows a spare, so a remaining spare proves that the dropped files held no entry.
         if (spareFiles.isEmpty() && tailReadFailure != null) {
@@ -131,33 +117,12 @@ final class LogLoader {
         return usedFiles.reversed();
     }
 
-    /** Returns whether only a prefix is kept, and {@code file} cannot be its oldest file. */
-    private boolean isAfterPrefix(LogFile file) {
-        return mode == Mode.INTACT_PREFIX && file.getFirstIndex() > checkpoint.index() + 1;
-    }
-
     private void dropFiles(List<LogFile> droppedFiles) {
         for (LogFile file : droppedFiles) {
             file.close();
             droppedNames.add(LogFile.getName(file.getNumber()));
         }
         droppedFiles.clear();
-    }
-
-    private boolean isVerifying() {
-        return mode == Mode.INTACT_SUFFIX || mode == Mode.INTACT_PREFIX;
-    }
-
-    /** Returns whether the entries of a file that is truncated or has lost its header can be used. */
-    private boolean tryRecoverFile(LogFile file) {
-        if (!isVerifying() || file.getSectorCount() <= LogFile.FIRST_DATA_SECTOR) {
-            return false;
-        }
-        if (!file.isSpare()) {
-            return true;
-        }
-        hasDerivedHeader = file.deriveHeader() && !isAfterPrefix(file);
-        return hasDerivedHeader;
     }
 
     private @Nullable LogFile openFile(int expectedNumber, int actualNumber, boolean mayBeSpare) {
@@ -176,10 +141,6 @@ final class LogLoader {
         } catch (DamagedFileException e) {
             missingFilesReason = String.valueOf(e.getMessage());
             headerReadFailure = e instanceof UnreadableFileException failure ? failure : null;
-            if (headerReadFailure == null && tryRecoverFile(file)) {
-                recordDamage(missingFilesReason);
-                return file;
-            }
             file.close();
             return null;
         }
@@ -190,9 +151,7 @@ final class LogLoader {
             LogFileHeader nextHeader = usedFiles.get(i + 1).getHeader();
             usedFiles.get(i).setEnd(nextHeader.previousEndSector(), nextHeader.firstIndex() - 1);
         }
-        TailScan scan = isVerifying()
-                ? TailScan.scanPastDamage(usedFiles.getLast(), checkpoint.index())
-                : TailScan.scan(usedFiles.getLast());
+        TailScan scan = TailScan.scan(usedFiles.getLast());
         usedFiles.getLast().setEnd(scan.endSector(), scan.lastIndex());
         usedFiles.forEach(files::addUsedFile);
         tornEndSector = scan.tornEndSector();
@@ -211,38 +170,15 @@ final class LogLoader {
             }
             recordDamage("the log starts at index=%d, after the checkpoint at index=%d: %s"
                     .formatted(files.getFirstIndex(), checkpoint.index(), missingFilesReason));
-            boolean keepsLaterStart = switch (mode) {
-                case NORMAL -> false;
-                case LATER_START -> gapEnd.index() == 0;
-                case INTACT_SUFFIX -> true;
-                case INTACT_PREFIX -> files.getFirstIndex() == startIndex + 1;
-            };
+            boolean keepsLaterStart = allowsLaterStart && gapEnd.index() == 0;
             if (!keepsLaterStart || scan.commitIndex() < baseIndex) {
                 return resetToCheckpoint();
-            }
-            if (mode == Mode.INTACT_SUFFIX) {
-                files.hideEntriesBefore(files.getFirstIndex());
             }
         }
 
         // The entries up to the recorded commit index match the checkpoint; above it, its term has to be compared.
         long commitIndex = Math.max(scan.commitIndex(), startIndex);
         long lastIndex = scan.lastIndex();
-        if (isVerifying()) {
-            // Damage at or below this index is passed over, and later damage ends the log.
-            long maxHiddenIndex = mode == Mode.INTACT_SUFFIX ? commitIndex - 1 : Math.min(startIndex, commitIndex - 1);
-            for (LogFile file : usedFiles) {
-                if (file.getLastIndex() >= startIndex && file.getFirstIndex() <= lastIndex) {
-                    lastIndex = Math.min(lastIndex, verifyFile(file, maxHiddenIndex) - 1);
-                }
-            }
-            if (lastIndex < commitIndex) {
-                if (lastIndex < Math.max(startIndex, files.getFirstIndex())) {
-                    return resetToCheckpoint();
-                }
-                commitIndex = lastIndex;
-            }
-        }
         List<LogEntry> entries = readEntries(Math.max(commitIndex, files.getFirstIndex()), lastIndex);
         long term = oldestHeader.resetTerm();
         long logTime = startIndex > checkpoint.index() ? gapEnd.logTime() : checkpoint.logTime();
@@ -268,41 +204,6 @@ final class LogLoader {
             opened.log().closeGap(); // A crash came between the checkpoint and the removal of the marker.
         }
         return opened;
-    }
-
-    /**
-     * Hides the log through each damaged range that ends at or below {@code maxHiddenIndex}. Returns the first index of
-     * any other damaged range, or {@code Long.MAX_VALUE}.
-     */
-    private long verifyFile(LogFile file, long maxHiddenIndex) {
-        ByteWriter entries = new ByteWriter();
-        BatchLocation start = new BatchLocation(LogFile.FIRST_DATA_SECTOR, file.getFirstIndex());
-        while (start != null) {
-            BatchReader batches = new BatchReader(file, start, file.getEndSector(), file.getEndSector());
-            try {
-                while (batches.getNextIndex() <= file.getLastIndex()) {
-                    entries.truncate(0);
-                    if (!batches.readBatch(entries)) {
-                        throw file.reportDamage(batches.getNextSector(), "a synced batch is missing");
-                    }
-                }
-                break;
-            } catch (UnreadableFileException _) {
-                break; // The error may end, and the replay retries it.
-            } catch (DamagedFileException e) {
-                recordDamage(e.getMessage());
-            }
-            start = file.findBatchAfter(batches.getNextSector());
-            long nextIndex = Math.min(file.getLastIndex() + 1, start == null ? Long.MAX_VALUE : start.firstIndex());
-            if (nextIndex - 1 > maxHiddenIndex) {
-                return batches.getNextIndex();
-            }
-            files.hideEntriesBefore(nextIndex);
-            if (start != null) {
-                file.setBatchAfterDamage(start);
-            }
-        }
-        return Long.MAX_VALUE;
     }
 
     /** Returns the intact prefix of the inclusive range. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A log and the durable content that {@link Log#open} found in it, as it will be after {@link Log#start}.
  *
  * @param firstIndex the lowest stored index, at most one above the checkpoint or the gap, except after {@link
- *     Log#openWithoutCheckpoint} and {@link Log#openIntactSuffix}
+ *     Log#openWithoutCheckpoint}
  * @param committedIndex the last entry known to be committed, at least the checkpoint's
  * @param tail the entries above {@code committedIndex}
  * @param gapEnd the point of the last {@link Log#skip} if the checkpoint is below it, or {@link SkipPoint#NONE}

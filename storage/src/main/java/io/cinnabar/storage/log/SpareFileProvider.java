@@ -135,7 +135,7 @@ final class SpareFileProvider implements AutoCloseable {
 
     /** Returns false if there is none. */
     private boolean deleteUnneededFile() {
-        if (!obsoleteNames.isEmpty() && files.getLastUsedFile() != null && !files.needsLaterCheckpoint()) {
+        if (!obsoleteNames.isEmpty() && files.getLastUsedFile() != null) {
             // Until a pending reset is durable, deleting the old files would make an intact log look lost.
             fileSystem.delete(obsoleteNames.removeFirst());
             return true;

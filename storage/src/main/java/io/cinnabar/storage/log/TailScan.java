@@ -43,23 +43,6 @@ record TailScan(
         return scan;
     }
 
-    /**
-     * Is {@link #scan}, but continues after damage if a later entry is committed. A peer's state can then replace the
-     * damaged entries.
-     */
-    static TailScan scanPastDamage(LogFile file, long checkpointIndex) {
-        TailScan accepted = scan(file);
-        TailScan scan = accepted;
-        for (BatchLocation start; scan.damage != null && (start = file.findBatchAfter(scan.endSector)) != null; ) {
-            scan = scanFrom(file, start, start.sector(), scan.commitIndex);
-            if (Math.min(scan.lastIndex, Math.max(scan.commitIndex, checkpointIndex)) >= start.firstIndex()) {
-                accepted =
-                        new TailScan(scan.endSector, scan.lastIndex, scan.commitIndex, scan.endSector, accepted.damage);
-            }
-        }
-        return accepted;
-    }
-
     private static TailScan scanFrom(LogFile file, BatchLocation start, int syncedEndSector, long minCommitIndex) {
         BatchReader reader =
                 new BatchReader(file, start, syncedEndSector + 2 * LogFile.SEARCH_STRIDE, file.getSectorCount());

@@ -8,6 +8,8 @@ import io.cinnabar.storage.file.PinnedFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.file.UnreadableFileException;
 import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.log.OpenedLog;
+import io.cinnabar.storage.metadata.StoredMetadata.RunState;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -49,11 +51,11 @@ public final class DataDirectory implements AutoCloseable {
     private final FileSystem fileSystem;
     private final DirectoryIdentity identity;
     private final DirectoryLock lock;
-    private final MetadataFile metadataFile;
-    private final byte[] metadata;
-    private final long commitIndex;
+    private final GuardedMetadata metadata;
     private final Condition condition;
     private final @Nullable String damage;
+    private @Nullable StoredMetadata writtenMetadata;
+    private boolean isStopped;
     private byte[] members;
     private boolean hasIdentityFile;
     private boolean hasMembersFile;
@@ -64,42 +66,30 @@ public final class DataDirectory implements AutoCloseable {
         this.identity = identity;
         this.lock = lock;
         hasIdentityFile = verifyIdentity(fileSystem, identity);
-        metadataFile = new MetadataFile(fileSystem);
-        StoredMetadata stored = metadataFile.read();
-        metadata = stored.content();
-        commitIndex = stored.commitIndex();
+        metadata = new GuardedMetadata(fileSystem, identity);
+        MetadataFile.Generation stored = metadata.getOpened();
         hasMembersFile = fileSystem.exists(MEMBERS_NAME);
         ByteReader membersReader = hasMembersFile ? MEMBERS_FORMAT.read(fileSystem, MEMBERS_NAME) : null;
-        isMembersFileDamaged = hasMembersFile ? membersReader == null : requiresMembersFile(stored.condition());
+        isMembersFileDamaged = hasMembersFile ? membersReader == null : requiresMembersFile(stored.version());
         members = membersReader == null ? new byte[0] : membersReader.readBytes(membersReader.getRemaining());
         if (!hasIdentityFile && listDataFiles(fileSystem).isEmpty()) {
             condition = Condition.EMPTY;
-        } else if (!hasIdentityFile || isMembersFileDamaged) {
+        } else if (!hasIdentityFile || isMembersFileDamaged || stored.condition() == MetadataFile.Condition.DAMAGED) {
             condition = Condition.DAMAGED;
         } else {
-            condition = switch (stored.condition()) {
-                case INTACT -> Condition.INTACT;
-                case COPY -> Condition.COPY;
-                case DAMAGED, ABSENT -> Condition.DAMAGED;
-            };
+            condition = Condition.INTACT;
         }
-        String damagedName = isMembersFileDamaged ? MEMBERS_NAME : hasIdentityFile ? MetadataFile.NAME : IDENTITY_NAME;
+        String damagedName = isMembersFileDamaged ? MEMBERS_NAME : hasIdentityFile ? stored.name() : IDENTITY_NAME;
         damage = condition == Condition.DAMAGED
                 ? "file=%s is damaged or missing".formatted(fileSystem.getPath(damagedName))
                 : null;
-        // After a process crash, the last rename of the metadata file may be visible but not durable.
+        // After a process crash, the last seal of the metadata may be visible but not durable.
         fileSystem.syncDirectory();
     }
 
     /** Without the file, a replica would complete quorums with a process that it had fenced. */
-    private boolean requiresMembersFile(StoredMetadata.Condition metadataCondition) {
-        return switch (metadataCondition) {
-            case INTACT, COPY ->
-                identity.replicaCount() > 1
-                        && ChecksummedContent.readVersion(fileSystem, MetadataFile.NAME)
-                                >= FIRST_METADATA_VERSION_WITH_MEMBERS;
-            case DAMAGED, ABSENT -> false;
-        };
+    private boolean requiresMembersFile(int metadataVersion) {
+        return identity.replicaCount() > 1 && metadataVersion >= FIRST_METADATA_VERSION_WITH_MEMBERS;
     }
 
     /**
@@ -114,7 +104,7 @@ public final class DataDirectory implements AutoCloseable {
             writeIdentity(fileSystem, identity);
             Log.format(fileSystem);
             writeMembersFile(fileSystem, new byte[0]);
-            new MetadataFile(fileSystem).write(new byte[0]);
+            new MetadataFile(fileSystem).write(StoredMetadata.NONE, _ -> {});
         }
     }
 
@@ -146,9 +136,34 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Returns the condition at the time of {@link #open}. The log and the checkpoint report their own. */
+    /** Returns the condition at {@link #open}, refined by {@link #examineLog}. The log and the checkpoint have their own. */
     public Condition getCondition() {
-        return condition;
+        return condition == Condition.INTACT && getCopyCause() != null ? Condition.COPY : condition;
+    }
+
+    /** Describes why the files may be out of date. Is not null if the condition is {@code COPY}. */
+    public @Nullable String getCopyCause() {
+        return metadata.getCopyCause();
+    }
+
+    /**
+     * Compares {@code log} with the last entry that the replica could acknowledge, where that is known. A log that holds it
+     * makes a change of owner or mode harmless. One that lacks it was rolled back, unless {@code hasOtherDamage}.
+     */
+    public void examineLog(OpenedLog log, boolean hasOtherDamage) {
+        metadata.examineLog(log, hasOtherDamage);
+    }
+
+    /** Records the log's last synced entry, whose {@code term} is 0 if unknown, before its acknowledgement. Never blocks. */
+    public void recordSyncedEntry(long index, long term) {
+        metadata.getSyncRecord().setEntry(new EntryId(index, term));
+    }
+
+    /** Precedes a write that may end the log at {@code maxIndex}, on the thread of {@link #recordSyncedEntry}. */
+    public void limitSyncedEntry(long maxIndex) {
+        if (metadata.getSyncRecord().getEntry().index() > maxIndex) {
+            recordSyncedEntry(maxIndex, EntryId.ANY_TERM);
+        }
     }
 
     /** Names the file if the condition is {@code DAMAGED}. */
@@ -173,28 +188,74 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Returns the metadata at the time of {@link #open}: empty if it is lost or has not been written yet. */
     public byte[] getMetadata() {
-        return metadata;
+        return metadata.getOpened().metadata().content();
     }
 
     /** Describes the damage if a log that ends at {@code lastIndex} is older than the metadata, which would vouch for it. */
     public @Nullable String findOutdatedLog(long lastIndex) {
-        return lastIndex >= commitIndex
-                ? null
+        long syncedIndex = metadata.getOpened().metadata().syncedEntry().index();
+        return lastIndex >= syncedIndex
+                ? metadata.getRollback()
                 : "the log ends at index=%d, but file=%s was written when it held index=%d"
-                        .formatted(lastIndex, fileSystem.getPath(MetadataFile.NAME), commitIndex);
+                        .formatted(
+                                lastIndex,
+                                fileSystem.getPath(metadata.getOpened().name()),
+                                syncedIndex);
     }
 
-    /** Is {@link #writeMetadata(byte[], long)} without a claim about the log. */
+    /** Durably replaces the metadata of a replica that is not running, without a claim about its log. */
     public void writeMetadata(byte[] content) {
-        writeMetadata(content, 0);
+        storeMetadata(new StoredMetadata(content, RunState.STOPPED, EntryId.ORIGIN));
     }
 
-    /** Durably replaces the metadata. Other damaged files are repaired only afterwards, as they are the evidence. */
-    public synchronized void writeMetadata(byte[] content, long storedCommitIndex) {
+    /** Durably replaces the metadata of a running replica, whose log is durable through {@code storedCommitIndex}. */
+    public void writeMetadata(byte[] content, long storedCommitIndex) {
+        storeMetadata(new StoredMetadata(content, RunState.RUNNING, new EntryId(storedCommitIndex, EntryId.ANY_TERM)));
+    }
+
+    /** Is {@link #writeMetadata(byte[])}, and makes the next start ignore all evidence of an earlier rollback. */
+    public void writeForcedMetadata(byte[] content) {
+        if (isOutdated()) {
+            raiseVersion();
+        }
+        storeMetadata(new StoredMetadata(content, RunState.FORCED, EntryId.ORIGIN));
+    }
+
+    /**
+     * Begins a new generation, which ends the proofs that earlier runs left. It follows {@link #examineLog}, and precedes
+     * every acknowledgement. In any condition but {@code INTACT}, the write that marks the replica as stale does that.
+     */
+    public void markRunning() {
+        if (getCondition() == Condition.INTACT) {
+            StoredMetadata stored = metadata.getOpened().metadata();
+            // The last entry of a stopped replica may be uncommitted, so the new run may truncate it.
+            writeMetadata(
+                    stored.content(),
+                    stored.runState() == RunState.RUNNING ? stored.syncedEntry().index() : 0);
+        }
+    }
+
+    /** Stores the last synced entry of a replica that can no longer send anything. Later metadata is discarded. */
+    public synchronized void markStopped() {
+        if (writtenMetadata != null) {
+            storeMetadata(new StoredMetadata(
+                    writtenMetadata.content(),
+                    RunState.STOPPED,
+                    metadata.getSyncRecord().getEntry()));
+        }
+        isStopped = true;
+    }
+
+    /** Other damaged files are repaired only afterwards, as they are the evidence. */
+    private synchronized void storeMetadata(StoredMetadata stored) {
+        if (isStopped) {
+            return;
+        }
         if (!hasMembersFile && !isMembersFileDamaged) {
             writeMembers(members);
         }
-        metadataFile.write(content, storedCommitIndex);
+        metadata.write(stored);
+        writtenMetadata = stored;
         if (!hasIdentityFile) {
             writeIdentity(fileSystem, identity);
             hasIdentityFile = true;
@@ -291,6 +352,15 @@ public final class DataDirectory implements AutoCloseable {
                             describeIdentity(actualBytes)));
         }
         return true;
+    }
+
+    /** Returns the stored identity, or null if its file is damaged or missing. Needs no lock and no write access. */
+    public static @Nullable DirectoryIdentity readIdentity(FileSystem fileSystem) {
+        ByteReader reader = fileSystem.exists(IDENTITY_NAME) ? FORMAT.read(fileSystem, IDENTITY_NAME) : null;
+        return reader == null || reader.getRemaining() != IDENTITY_BYTES
+                ? null
+                : new DirectoryIdentity(
+                        new UUID(reader.readLong(), reader.readLong()), reader.readInt(), reader.readInt());
     }
 
     private static String describeIdentity(byte[] encodedIdentity) {

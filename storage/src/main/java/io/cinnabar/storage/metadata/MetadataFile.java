@@ -1,106 +1,139 @@
 package io.cinnabar.storage.metadata;
 
 import io.cinnabar.protocol.ByteReader;
-import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileIdentity;
 import io.cinnabar.storage.file.FileSystem;
-import io.cinnabar.storage.metadata.StoredMetadata.Condition;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * One small, opaque value that is replaced atomically. Calls block and must not overlap.
+ * One small value that is replaced atomically. Calls block and must not overlap.
  *
- * <p>A restored backup shows as a copy. Every write creates a new file that records its own inode and birth time, which
- * reveals a restore of any earlier file. A restore that overwrites the current file with its own bytes, and rolls back
- * the log beside it, alters only the change time. A file cannot contain that, so the name of an empty seal file does.
+ * <p>Each generation is a new file {@code metadata-N} that records its own inode and birth time, which reveals the
+ * restore of an earlier file. Overwriting the current file with its own bytes alters only the change time. A file cannot
+ * contain that, so the name of an empty seal file does. A file without a seal was never acknowledged.
  */
-public final class MetadataFile {
-    static final String NAME = "metadata";
+final class MetadataFile {
+    enum Condition {
+        INTACT,
+        /** The inode is the original, but it was overwritten, or its owner, mode or link count has changed. */
+        CHANGED,
+        /** The content of this or another generation is not in the file that it was written to. */
+        COPY,
+        /** The file is damaged or absent. */
+        DAMAGED
+    }
 
-    private static final String TEMPORARY_NAME = "metadata.tmp";
-    private static final String SEAL_PREFIX = "metadata.seal-";
-    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4154_454d, 2);
-    private static final int IDENTITY_BYTES = 2 * Long.BYTES;
+    /** One generation as {@link #read} found it. */
+    record Generation(String name, Condition condition, int version, boolean hasBirthTime, StoredMetadata metadata) {
+        long getNumber() {
+            return parseNumber(name);
+        }
+    }
 
-    /** A slower write that a crash leaves without a seal counts as a copy, which is the safe error. */
-    private static final long MAX_RENAME_DELAY_NANOS = 5_000_000_000L;
+    /** Also the name of generation 0, which is the only file up to version 2. */
+    private static final String NAME_PREFIX = "metadata";
+
+    private static final String SEAL_INFIX = ".seal-";
+    private static final Pattern NAME_PATTERN = Pattern.compile("metadata(?:-(\\d{1,18}))?(?:\\.seal-.*|\\.tmp)?");
+    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4154_454d, StoredMetadata.VERSION);
 
     private final FileSystem fileSystem;
-    private @Nullable List<String> sealNames;
 
-    public MetadataFile(FileSystem fileSystem) {
+    /** The files and seals that the next write makes obsolete, in ascending order of generation. */
+    private List<String> names;
+
+    MetadataFile(FileSystem fileSystem) {
         this.fileSystem = fileSystem;
-    }
-
-    public StoredMetadata read() {
-        if (!fileSystem.exists(NAME)) {
-            return new StoredMetadata(Condition.ABSENT, new byte[0], 0);
-        }
-        ByteReader reader = FORMAT.read(fileSystem, NAME);
-        if (reader == null || reader.getRemaining() < IDENTITY_BYTES) {
-            return new StoredMetadata(Condition.DAMAGED, new byte[0], 0);
-        }
-        long inode = reader.readLong();
-        long birthTimeNanos = reader.readLong();
-        long commitIndex = ChecksummedContent.readVersion(fileSystem, NAME) == 1 ? 0 : reader.readLong();
-        FileIdentity identity = fileSystem.getIdentity(NAME);
-        boolean isOriginal =
-                identity.inode() == inode && identity.birthTimeNanos() == birthTimeNanos && !isSealBroken(identity);
-        return new StoredMetadata(
-                isOriginal ? Condition.INTACT : Condition.COPY, reader.readBytes(reader.getRemaining()), commitIndex);
-    }
-
-    /** Returns when {@code content} is durable. A crash leaves the old or the new content. */
-    public void write(byte[] content) {
-        write(content, 0);
-    }
-
-    /** Also records {@link StoredMetadata#commitIndex}. */
-    public void write(byte[] content, long commitIndex) {
-        try (FileHandle file = fileSystem.create(TEMPORARY_NAME)) {
-            FileIdentity identity = fileSystem.getIdentity(TEMPORARY_NAME);
-            ByteWriter writer = FORMAT.begin()
-                    .writeLong(identity.inode())
-                    .writeLong(identity.birthTimeNanos())
-                    .writeLong(commitIndex)
-                    .writeBytes(content);
-            byte[] bytes = FORMAT.finish(writer);
-            file.write(0, bytes, 0, bytes.length);
-            file.sync();
-        }
-        List<String> oldSealNames = sealNames == null ? listSeals(SEAL_PREFIX) : sealNames;
-        fileSystem.rename(TEMPORARY_NAME, NAME);
-        String sealName = formatSealName(fileSystem.getIdentity(NAME));
-        fileSystem.create(sealName).close();
-        fileSystem.syncDirectory();
-        oldSealNames.stream().filter(name -> !name.equals(sealName)).forEach(fileSystem::delete);
-        sealNames = List.of(sealName);
-    }
-
-    /** A crash before the seal was durable leaves a file without one, which is intact if its last change can be its rename. */
-    private boolean isSealBroken(FileIdentity identity) {
-        List<String> names = listSeals(formatSealPrefix(identity));
-        if (names.isEmpty()) {
-            return identity.birthTimeNanos() != 0
-                    && identity.changeTimeNanos() - identity.birthTimeNanos() > MAX_RENAME_DELAY_NANOS;
-        }
-        return !names.contains(formatSealName(identity));
-    }
-
-    private List<String> listSeals(String prefix) {
-        return fileSystem.listFiles().stream()
-                .filter(name -> name.startsWith(prefix))
+        names = fileSystem.listFiles().stream()
+                .filter(NAME_PATTERN.asMatchPredicate())
+                .sorted(Comparator.comparingLong(MetadataFile::parseNumber))
                 .toList();
     }
 
-    private static String formatSealPrefix(FileIdentity identity) {
-        return SEAL_PREFIX + Long.toHexString(identity.inode()) + "-" + Long.toHexString(identity.birthTimeNanos())
-                + "-";
+    /** Returns the last sealed generation or, if no generation has a seal, the last one. */
+    Generation read() {
+        List<Generation> generations = names.stream()
+                .filter(name -> !name.contains("."))
+                .sorted(Comparator.comparing(this::hasSeal))
+                .map(this::readGeneration)
+                .toList();
+        if (generations.isEmpty()) {
+            return createDamaged(NAME_PREFIX + "-" + getLastNumber());
+        }
+        Generation current = generations.getLast();
+        // A restore that deletes nothing leaves the current generation untouched beside the restored one.
+        boolean hasCopy = generations.stream().anyMatch(generation -> generation.condition() == Condition.COPY);
+        return hasCopy && current.condition() != Condition.DAMAGED
+                ? new Generation(
+                        current.name(), Condition.COPY, current.version(), current.hasBirthTime(), current.metadata())
+                : current;
     }
 
-    private static String formatSealName(FileIdentity identity) {
-        return formatSealPrefix(identity) + Long.toHexString(identity.changeTimeNanos());
+    /**
+     * Returns the number of the new generation when it is durable. A crash or a failure leaves the old or the new one.
+     *
+     * @param beforeSeal receives that number when the file exists, and before it can become current
+     */
+    long write(StoredMetadata metadata, LongConsumer beforeSeal) {
+        long number = getLastNumber() + 1;
+        String name = NAME_PREFIX + "-" + number;
+        try (FileHandle file = fileSystem.create(name)) {
+            FileIdentity identity = fileSystem.getIdentity(name);
+            byte[] bytes = FORMAT.finish(
+                    metadata.encode(FORMAT.begin().writeLong(identity.inode()).writeLong(identity.birthTimeNanos())));
+            file.write(0, bytes, 0, bytes.length);
+            file.sync();
+        }
+        beforeSeal.accept(number);
+        String sealName = formatSealName(name, fileSystem.getIdentity(name));
+        fileSystem.create(sealName).close();
+        fileSystem.syncDirectory();
+        List<String> obsoleteNames = names;
+        names = List.of(name, sealName);
+        obsoleteNames.forEach(fileSystem::delete);
+        return number;
+    }
+
+    private Generation readGeneration(String name) {
+        ByteReader reader = FORMAT.read(fileSystem, name);
+        if (reader == null) {
+            return createDamaged(name);
+        }
+        FileIdentity identity = fileSystem.getIdentity(name);
+        long inode = reader.readLong();
+        long birthTimeNanos = reader.readLong();
+        Condition condition = Condition.COPY;
+        if (identity.inode() == inode && identity.birthTimeNanos() == birthTimeNanos) {
+            condition = names.contains(formatSealName(name, identity)) ? Condition.INTACT : Condition.CHANGED;
+        }
+        int version = ChecksummedContent.readVersion(fileSystem, name);
+        return new Generation(name, condition, version, birthTimeNanos != 0, StoredMetadata.decode(reader, version));
+    }
+
+    private static Generation createDamaged(String name) {
+        return new Generation(name, Condition.DAMAGED, 0, false, StoredMetadata.NONE);
+    }
+
+    private boolean hasSeal(String name) {
+        return names.stream().anyMatch(sealName -> sealName.startsWith(name + SEAL_INFIX));
+    }
+
+    private long getLastNumber() {
+        return names.isEmpty() ? 0 : parseNumber(names.getLast());
+    }
+
+    private static long parseNumber(String name) {
+        Matcher matcher = NAME_PATTERN.matcher(name);
+        return matcher.matches() && matcher.group(1) != null ? Long.parseLong(matcher.group(1)) : 0;
+    }
+
+    private static String formatSealName(String name, FileIdentity identity) {
+        return name + SEAL_INFIX + Long.toHexString(identity.inode()) + "-"
+                + Long.toHexString(identity.birthTimeNanos()) + "-" + Long.toHexString(identity.changeTimeNanos());
     }
 }

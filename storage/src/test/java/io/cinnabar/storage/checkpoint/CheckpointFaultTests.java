@@ -209,7 +209,7 @@ final class CheckpointFaultTests {
                 }
                 writer.finish(number, 0, 0);
                 if (isTransfer && number < USED_PARTITION_COUNT && number % 3 == 2) {
-                    writer.saveProgress();
+                    writer.saveProgress(writer.getPoint());
                 }
             }
             assertThat(writer.commit(0)).isTrue();

@@ -89,7 +89,7 @@ class CheckpointStoreTests {
             writePartition(writer, 0, true, "delta");
             writer.begin(1, true);
             writer.addChunk(1, new byte[1], 0, 1);
-            writer.saveProgress();
+            writer.saveProgress(writer.getPoint());
         }
         disk.losePower();
         CheckpointStore reopened = openStore(disk);
@@ -108,12 +108,12 @@ class CheckpointStoreTests {
         commit(store, 1, false, "base");
         try (CheckpointWriter writer = createWriter(store, 5)) {
             writePartition(writer, 0, true, "saved");
-            writer.saveProgress();
+            writer.saveProgress(writer.getPoint());
         }
-        try (Checkpoint sameTerm = store.acquireBase(new LogPoint(9, 1, 0, 9));
-                Checkpoint laterTerm = store.acquireBase(new LogPoint(9, 2, 0, 9));
-                Checkpoint fewerCommands = store.acquireBase(new LogPoint(9, 1, 0, 4));
-                Checkpoint noCommands = store.acquireBase(new LogPoint(9, 2, 0, 0))) {
+        try (Checkpoint sameTerm = store.acquireBase(new LogPoint(9, 1, 0, 9), point -> point.term() == 1);
+                Checkpoint laterTerm = store.acquireBase(new LogPoint(9, 2, 0, 9), point -> point.term() == 2);
+                Checkpoint fewerCommands = store.acquireBase(new LogPoint(9, 1, 0, 4), point -> point.term() == 1);
+                Checkpoint noCommands = store.acquireBase(new LogPoint(9, 2, 0, 0), point -> point.term() == 2)) {
             assertThat(readChain(sameTerm, 0)).containsExactly("1:base", "5:saved");
             assertThat(readChain(laterTerm, 0)).containsExactly("1:base");
             assertThat(readChain(fewerCommands, 0)).containsExactly("1:base");
@@ -133,7 +133,7 @@ class CheckpointStoreTests {
             try {
                 try (CheckpointWriter writer = createWriter(crashing, 5)) {
                     writePartition(writer, 0, true, "saved");
-                    writer.saveProgress();
+                    writer.saveProgress(writer.getPoint());
                 }
                 commit(crashing, 7, true, "last");
             } catch (SimulatedCrashException e) {
@@ -156,7 +156,7 @@ class CheckpointStoreTests {
     @Test
     void progressThatSurvivedALaterCommitIsDiscarded() {
         try (CheckpointWriter writer = createWriter(store, 5)) {
-            writer.saveProgress();
+            writer.saveProgress(writer.getPoint());
         }
         byte[] progress = disk.readFile(CheckpointStore.PROGRESS_NAME);
         commit(store, 7, false, "last");
@@ -172,7 +172,7 @@ class CheckpointStoreTests {
             writePartition(writer, 0, false, "lost");
             finishOtherPartitions(writer);
             disk.failNextSync("checkpoint-");
-            assertThatThrownBy(writer::saveProgress).isInstanceOf(StorageException.class);
+            assertThatThrownBy(() -> writer.saveProgress(writer.getPoint())).isInstanceOf(StorageException.class);
             assertThatThrownBy(() -> writer.commit(0)).hasMessageContaining("an earlier sync");
         }
     }

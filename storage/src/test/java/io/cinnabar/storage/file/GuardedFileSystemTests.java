@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.cinnabar.storage.file.FileSystem.DirectoryLock;
-import io.cinnabar.storage.metadata.MetadataFile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -30,7 +29,7 @@ final class GuardedFileSystemTests {
         directory = Files.createDirectory(parent.resolve("data"));
         Files.write(directory.resolve("unread"), content);
         Files.write(directory.resolve("foreign"), content);
-        fileSystem = new GuardedFileSystem(new DiskFileSystem(directory), "unread"::equals);
+        fileSystem = new GuardedFileSystem(new DiskFileSystem(directory), RuntimeDirectory.DEFAULT, "unread"::equals);
         lock = fileSystem.lock("lock");
     }
 
@@ -54,21 +53,22 @@ final class GuardedFileSystemTests {
     void lockingCompletesAnInterruptedDeletion(@TempDir Path otherDirectory) throws IOException {
         Path leftover = Files.write(otherDirectory.resolve("unused.tmp"), content);
 
-        try (DirectoryLock _ = new GuardedFileSystem(new DiskFileSystem(otherDirectory), _ -> false).lock("lock")) {
+        try (DirectoryLock _ = new GuardedFileSystem(
+                        new DiskFileSystem(otherDirectory), RuntimeDirectory.DEFAULT, _ -> false)
+                .lock("lock")) {
             assertThat(leftover).doesNotExist();
         }
     }
 
     @Test
     void metadataIsNotWrittenToAnotherDirectoryAtThePath() throws IOException {
-        MetadataFile metadata = new MetadataFile(fileSystem);
-        metadata.write(new byte[1]);
+        fileSystem.create("metadata-1").close();
         Files.move(directory, directory.resolveSibling("moved"));
-        assertThatThrownBy(() -> metadata.write(new byte[1])).hasMessageContaining("was moved");
+        assertThatThrownBy(() -> fileSystem.create("metadata-2")).hasMessageContaining("was moved");
 
         Files.createDirectory(directory);
 
-        assertThatThrownBy(() -> metadata.write(new byte[1])).hasMessageContaining("was moved");
+        assertThatThrownBy(() -> fileSystem.create("metadata-2")).hasMessageContaining("was moved");
         assertThatThrownBy(() -> fileSystem.restoreLostFiles(_ -> true)).hasMessageContaining("was moved");
         assertThat(directory).isEmptyDirectory();
     }

@@ -5,12 +5,14 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
-import io.cinnabar.storage.metadata.MetadataFile;
+import io.cinnabar.storage.metadata.DataDirectory;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -150,13 +152,14 @@ public final class LogBenchmark {
     }
 
     private static void measureMetadata(FileSystem fileSystem) {
-        MetadataFile file = new MetadataFile(fileSystem);
+        DataDirectory directory = DataDirectory.open(fileSystem, new DirectoryIdentity(new UUID(0, 0), 1, 1));
         long[] durationNanos = new long[200];
         for (int i = 0; i < durationNanos.length; i++) {
             long startNanos = System.nanoTime();
-            file.write(new byte[200]);
+            directory.writeMetadata(new byte[200], 0);
             durationNanos[i] = System.nanoTime() - startNanos;
         }
+        directory.close();
         printLatency("metadata write", durationNanos);
     }
 

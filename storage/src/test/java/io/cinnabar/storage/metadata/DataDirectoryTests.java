@@ -111,7 +111,14 @@ class DataDirectoryTests {
                 file.write(0, content, 0, content.length);
                 file.sync();
             }
+            disk.listFiles().stream()
+                    .filter(name -> name.startsWith("metadata-"))
+                    .forEach(disk::delete);
             disk.rename("metadata.old", "metadata");
+            FileIdentity sealed = disk.getIdentity("metadata");
+            disk.create("metadata.seal-%x-%x-%x"
+                            .formatted(sealed.inode(), sealed.birthTimeNanos(), sealed.changeTimeNanos()))
+                    .close();
             DataDirectory directory = DataDirectory.open(disk, IDENTITY);
             disk.crashAfter(seed % 20);
 
@@ -150,7 +157,7 @@ class DataDirectoryTests {
         for (int i = 0; i < 200; i++) {
             DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY);
             directory.writeMetadata(new byte[700]);
-            fileSystem.crashAfter(i % 5);
+            fileSystem.crashAfter(i % 7);
             assertThatThrownBy(() -> directory.writeMetadata(new byte[900]))
                     .isInstanceOf(SimulatedCrashException.class);
             fileSystem.losePower();
@@ -178,11 +185,11 @@ class DataDirectoryTests {
     void overwriteInPlaceOnDiskShowsAsACopy(@TempDir Path path) throws IOException {
         FileSystem disk = new DiskFileSystem(path);
         DataDirectory.format(disk, IDENTITY);
-        byte[] backup = Files.readAllBytes(path.resolve("metadata"));
+        byte[] backup = Files.readAllBytes(path.resolve("metadata-1"));
         writeMetadata(disk);
         assertThat(readCondition(disk)).isEqualTo(Condition.INTACT);
 
-        Files.write(path.resolve("metadata"), backup);
+        Files.write(path.resolve("metadata-2"), backup);
 
         assertThat(readCondition(disk)).isEqualTo(Condition.COPY);
     }
@@ -192,7 +199,7 @@ class DataDirectoryTests {
         DataDirectory.format(fileSystem, IDENTITY);
         Image image = fileSystem.copy();
         SplittableRandom random = new SplittableRandom(1);
-        for (String name : List.of("identity", "metadata")) {
+        for (String name : List.of("identity", "metadata-1")) {
             byte[] content = image.files().get(name).content();
             for (int bitOffset = 0; bitOffset < 8 * content.length; bitOffset++) {
                 fileSystem.flipBit(name, bitOffset);

@@ -1,81 +1,215 @@
 package io.cinnabar.storage.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DiskFileSystem;
-import io.cinnabar.storage.file.FileIdentity;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;
-import io.cinnabar.storage.metadata.StoredMetadata.Condition;
-import java.lang.reflect.Proxy;
+import io.cinnabar.storage.file.MemoryFileSystem.Image;
+import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
+import io.cinnabar.storage.file.SimulatedCrashException;
+import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.log.LogSettings;
+import io.cinnabar.storage.log.OpenedLog;
+import io.cinnabar.storage.metadata.DataDirectory.Condition;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A backup that is so recent that it has the current metadata file can still roll back the log. */
+/** Restores that keep the inodes, and changes of owner or mode, which look the same. */
 class RestoreInPlaceTests {
-    @Test
-    void overwritingTheCurrentFileOnDiskMakesItACopy(@TempDir Path directory) {
-        DiskFileSystem fileSystem = new DiskFileSystem(directory);
-        MetadataFile file = new MetadataFile(fileSystem);
-        file.write(new byte[] {1});
-        file.write(new byte[] {2});
-        assertThat(file.read().condition()).isEqualTo(Condition.INTACT);
-        assertThat(fileSystem.listFiles()).hasSize(2);
+    private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 2, 5);
+    private static final byte[] CONTENT = {1};
 
-        Path path = directory.resolve(MetadataFile.NAME);
-        long sealedTime = fileSystem.getIdentity(MetadataFile.NAME).changeTimeNanos();
+    private final MemoryFileSystem disk = new MemoryFileSystem(1);
+
+    /** The storage calls of one process of a replica. */
+    private record ReplicaRun(DataDirectory directory, Log log) implements AutoCloseable {
+        void appendEntry(long index, long term) {
+            directory.limitSyncedEntry(index - 1);
+            log.append(100 * term + index, List.of(new LogEntry(index, term, 0, EntryType.TIME, new byte[0])), 0);
+            directory.recordSyncedEntry(index, term);
+        }
+
+        @Override
+        public void close() {
+            log.close();
+            directory.close();
+        }
+    }
+
+    @Test
+    void changeOfModeOnDiskIsACopyUnlessTheReplicaStoppedCleanly(@TempDir Path path) {
+        DiskFileSystem fileSystem = new DiskFileSystem(path);
+        try (ReplicaRun run = startFirstRun(fileSystem)) {
+            run.directory().markStopped();
+        }
+        reapplyMetadataMode(fileSystem);
+        try (ReplicaRun run = startRun(fileSystem)) {
+            assertThat(run.directory().getCondition()).isEqualTo(Condition.INTACT);
+        }
+
+        reapplyMetadataMode(fileSystem);
+
+        try (ReplicaRun run = startRun(fileSystem)) {
+            assertThat(run.directory().getCondition()).isEqualTo(Condition.COPY);
+            assertThat(run.directory().getCopyCause()).contains("owner, mode or link count");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+    void changeOfOwnerIsHarmlessAfterAKillDuringAMetadataWrite(int operationCount) {
+        crashInMetadataWrite(operationCount);
+
+        changeOwner();
+
+        assertThat(startRun(disk).directory().getCondition()).isEqualTo(Condition.INTACT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+    void copyFromAnyStepOfAMetadataWriteIsDetectedAfterAReboot(int operationCount) {
+        crashInMetadataWrite(operationCount);
+
+        disk.restore(disk.copy(), RestoreMode.OVERWRITE_IN_PLACE);
+
+        assertThat(startRun(disk).directory().getCondition()).isEqualTo(Condition.COPY);
+    }
+
+    @Test
+    void directoryWithoutASealIsACopy() {
+        startFirstRun(disk).close();
+        disk.listFiles().stream().filter(name -> name.contains(".seal-")).forEach(disk::delete);
+        disk.syncDirectory();
+        disk.losePower();
+
+        assertThat(startRun(disk).directory().getCondition()).isEqualTo(Condition.COPY);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void restoreOfOnlyTheLogIsExposedWithoutAReboot(RestoreMode mode) {
+        ReplicaRun run = startFirstRun(disk);
+        Image image = disk.copy();
+        run.appendEntry(2, 1);
+
+        disk.restoreWithoutReboot(image, mode);
+
+        assertRollbackAtEveryStart("index=2 term=1");
+    }
+
+    @Test
+    void restoreOfATruncatedEntryIsExposedByItsTerm() {
+        ReplicaRun run = startFirstRun(disk);
+        Image image = disk.copy();
+        run.appendEntry(1, 2);
+
+        disk.restoreWithoutReboot(image, RestoreMode.ROLL_BACK_BLOCKS);
+
+        assertRollbackAtEveryStart("index=1 term=2");
+    }
+
+    @Test
+    void snapshotOfAStoppedReplicaIsExposedUntilItIsForced() {
+        startFirstRun(disk).directory().markStopped();
+        disk.restart();
+        Image image = disk.copy();
+        startRun(disk).directory().writeMetadata(CONTENT, 0);
+        disk.restoreWithoutReboot(image, RestoreMode.ROLL_BACK_BLOCKS);
+        assertRollbackAtEveryStart("generation=");
+
+        try (DataDirectory directory = DataDirectory.open(disk, IDENTITY)) {
+            directory.writeForcedMetadata(CONTENT);
+        }
+        changeOwner();
+
+        assertThat(startRun(disk).directory().getCondition()).isEqualTo(Condition.INTACT);
+    }
+
+    @Test
+    void cleanStopExposesAnOlderLogAfterAReboot() {
+        ReplicaRun run = startFirstRun(disk);
+        Image older = disk.copy();
+        run.appendEntry(2, 1);
+        run.directory().markStopped();
+        var files = new TreeMap<>(disk.copy().files());
+        files.putAll(older.files().subMap("log", "m"));
+
+        disk.restore(new Image(files), RestoreMode.ROLL_BACK_BLOCKS);
+
+        assertRollbackAtEveryStart("index=2 term=1");
+    }
+
+    @Test
+    void cleanStopProvesNothingAfterTheNextStart() {
+        startFirstRun(disk).directory().markStopped();
+        disk.restart();
+        Image image = disk.copy();
+        startRun(disk).appendEntry(2, 1);
+
+        disk.restore(image, RestoreMode.OVERWRITE_IN_PLACE);
+
+        assertThat(startRun(disk).directory().getCondition()).isEqualTo(Condition.COPY);
+    }
+
+    private void assertRollbackAtEveryStart(String expectedEvidence) {
+        for (int startCount = 0; startCount < 2; startCount++) {
+            DataDirectory directory = startRun(disk).directory();
+            assertThat(directory.getCondition()).isEqualTo(Condition.COPY);
+            assertThat(directory.findOutdatedLog(Long.MAX_VALUE)).contains("rolled back", expectedEvidence);
+            disk.restart();
+        }
+    }
+
+    private void crashInMetadataWrite(int operationCount) {
+        DataDirectory directory = startFirstRun(disk).directory();
+        disk.crashAfter(operationCount);
+        assertThatThrownBy(() -> directory.writeMetadata(CONTENT, 0)).isInstanceOf(SimulatedCrashException.class);
+        disk.restart();
+    }
+
+    /** Moves the change time of every file. */
+    private void changeOwner() {
+        disk.restoreWithoutReboot(disk.copy(), RestoreMode.OVERWRITE_IN_PLACE);
+    }
+
+    private static void reapplyMetadataMode(FileSystem fileSystem) {
+        String name = new MetadataFile(fileSystem).read().name();
+        Path file = Path.of(fileSystem.getPath(name));
+        long sealedTime = fileSystem.getIdentity(name).changeTimeNanos();
         // The file system's clock advances only every few milliseconds.
         await().until(() -> {
-            Files.write(path, Files.readAllBytes(path));
-            return fileSystem.getIdentity(MetadataFile.NAME).changeTimeNanos() != sealedTime;
+            Files.setPosixFilePermissions(file, Files.getPosixFilePermissions(file));
+            return fileSystem.getIdentity(name).changeTimeNanos() != sealedTime;
         });
-
-        assertThat(new MetadataFile(fileSystem).read().condition()).isEqualTo(Condition.COPY);
     }
 
-    @Test
-    void unsealedFileIsACopyIfItChangedLongAfterItsCreation() {
-        assertThat(readUnsealedFile(Duration.ofMillis(1))).isEqualTo(Condition.INTACT);
-        assertThat(readUnsealedFile(Duration.ofSeconds(6))).isEqualTo(Condition.COPY);
+    private static ReplicaRun startFirstRun(FileSystem fileSystem) {
+        DataDirectory.format(fileSystem, IDENTITY);
+        ReplicaRun run = startRun(fileSystem);
+        run.appendEntry(1, 1);
+        return run;
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "it equals a slow write that a crash has left without a seal",
-            withExceptions = AssertionError.class)
-    void unsealedFileIsACopyIfItIsRestoredAtOnce() {
-        assertThat(readUnsealedFile(Duration.ofMillis(350))).isEqualTo(Condition.COPY);
-    }
-
-    private static Condition readUnsealedFile(Duration changeDelay) {
-        MemoryFileSystem fileSystem = new MemoryFileSystem(1);
-        long[] changeTimeNanos = {1};
-        FileSystem view = (FileSystem) Proxy.newProxyInstance(
-                FileSystem.class.getClassLoader(),
-                new Class<?>[] {FileSystem.class},
-                (_, method, arguments) -> method.getName().equals("getIdentity")
-                        ? new FileIdentity(1, 1, changeTimeNanos[0])
-                        : method.invoke(fileSystem, arguments));
-        new MetadataFile(view).write(new byte[] {1});
-        fileSystem.listFiles().stream()
-                .filter(name -> !name.equals(MetadataFile.NAME))
-                .forEach(fileSystem::delete);
-        changeTimeNanos[0] += changeDelay.toNanos();
-        return new MetadataFile(view).read().condition();
-    }
-
-    @Test
-    void restoringTheCurrentFileInMemoryMakesItACopy() {
-        MemoryFileSystem fileSystem = new MemoryFileSystem(1);
-        new MetadataFile(fileSystem).write(new byte[] {1});
-
-        fileSystem.restore(fileSystem.copy(), MemoryFileSystem.RestoreMode.OVERWRITE_IN_PLACE);
-
-        assertThat(new MetadataFile(fileSystem).read().condition()).isEqualTo(Condition.COPY);
+    private static ReplicaRun startRun(FileSystem fileSystem) {
+        DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY);
+        OpenedLog opened = Log.open(fileSystem, LogSettings.DEFAULT, LogPoint.ORIGIN);
+        directory.examineLog(opened, opened.isDamaged());
+        directory.markRunning();
+        opened.log().start(Runnable::run, _ -> {}, _ -> {});
+        return new ReplicaRun(directory, opened.log());
     }
 }

@@ -53,6 +53,9 @@ final class LoopbackSecurity implements ServerSecurity, Authenticator {
     public void secureClientChannel(Channel channel) {}
 
     @Override
+    public void secureHttpChannel(Channel channel) {}
+
+    @Override
     public void securePeerChannel(Channel channel, boolean isDialled) {}
 
     @Override

@@ -67,8 +67,11 @@ public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSec
     /** Returns the same object until the tokens change. */
     Authenticator getAuthenticator();
 
-    /** Adds TLS, if enabled, to an accepted connection of the binary protocol or of HTTP. Call it first. */
+    /** Adds TLS, if enabled, to an accepted connection of the binary protocol. Call it first. */
     void secureClientChannel(Channel channel);
+
+    /** Adds TLS, if enabled, to an accepted connection of HTTP. Call it first. */
+    void secureHttpChannel(Channel channel);
 
     /** Adds mutual TLS, if enabled, to a connection between replicas. Call it first. */
     void securePeerChannel(Channel channel, boolean isDialled);

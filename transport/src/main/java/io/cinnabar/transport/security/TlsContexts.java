@@ -11,12 +11,27 @@ import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
-/** The TLS 1.3 contexts of one certificate. Netty uses BoringSSL where it loads, and the JDK elsewhere. */
-record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContext forDialledPeers, long expiryMillis) {
+/** The TLS contexts of one certificate. Netty uses BoringSSL where it loads, and the JDK elsewhere. */
+record TlsContexts(
+        SslContext forClients,
+        SslContext forHttp,
+        SslContext forAcceptedPeers,
+        SslContext forDialledPeers,
+        long expiryMillis) {
     private static final String PROTOCOL = "TLSv1.3";
+
+    /** HTTP also accepts TLS 1.2, which is the highest that some proxies offer, with forward secrecy and AEAD only. */
+    private static final List<String> HTTP_CIPHERS = List.of(
+            "TLS_AES_128_GCM_SHA256",
+            "TLS_AES_256_GCM_SHA384",
+            "TLS_CHACHA20_POLY1305_SHA256",
+            "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+            "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
+            "TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256");
 
     /** Netty passes the key through a store in memory. The default type would stretch an empty password for 0.1 s. */
     private static final String KEY_STORE_TYPE = "JKS";
@@ -51,15 +66,12 @@ record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContex
         // This also prepares the code of a handshake, while BoringSSL is still loading.
         trustManager.checkClientTrusted(new X509Certificate[] {certificate}, "EC");
         return new TlsContexts(
-                SslContextBuilder.forServer(credential.key(), certificate)
-                        .protocols(PROTOCOL)
-                        .keyStoreType(KEY_STORE_TYPE)
-                        .trustManager(authority)
+                configureServer(credential, authority).build(),
+                configureServer(credential, authority)
+                        .protocols(PROTOCOL, "TLSv1.2")
+                        .ciphers(HTTP_CIPHERS)
                         .build(),
-                SslContextBuilder.forServer(credential.key(), certificate)
-                        .protocols(PROTOCOL)
-                        .keyStoreType(KEY_STORE_TYPE)
-                        .trustManager(authority)
+                configureServer(credential, authority)
                         .clientAuth(ClientAuth.REQUIRE)
                         .build(),
                 SslContextBuilder.forClient()
@@ -73,6 +85,13 @@ record TlsContexts(SslContext forClients, SslContext forAcceptedPeers, SslContex
                 Math.min(
                         certificate.getNotAfter().toInstant().toEpochMilli(),
                         authority.getNotAfter().toInstant().toEpochMilli()));
+    }
+
+    private static SslContextBuilder configureServer(Credential credential, X509Certificate authority) {
+        return SslContextBuilder.forServer(credential.key(), credential.certificate())
+                .protocols(PROTOCOL)
+                .keyStoreType(KEY_STORE_TYPE)
+                .trustManager(authority);
     }
 
     private static X509TrustManager createTrustManager(X509Certificate authority)

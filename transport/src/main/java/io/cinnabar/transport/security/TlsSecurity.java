@@ -77,6 +77,11 @@ final class TlsSecurity implements ServerSecurity {
     }
 
     @Override
+    public void secureHttpChannel(Channel channel) {
+        addHandler(channel, contexts.getValue().forHttp());
+    }
+
+    @Override
     public void securePeerChannel(Channel channel, boolean isDialled) {
         TlsContexts current = contexts.getValue();
         addHandler(channel, isDialled ? current.forDialledPeers() : current.forAcceptedPeers());

@@ -9,7 +9,20 @@ import java.util.TreeMap;
 
 /** Finds and damages chosen data on a simulated disk. */
 final class Corruption {
+    static final String METADATA_PATTERN = "metadata-\\d+";
+
     private Corruption() {}
+
+    /** Flips a bit near the start of each written file whose name matches {@code namePattern}. */
+    static void flipBitInFiles(SimulatedMachine machine, String namePattern) {
+        int byteOffset = 25;
+        var files = new TreeMap<>(machine.getDisk().copy().files());
+        files.entrySet()
+                .removeIf(file ->
+                        !file.getKey().matches(namePattern) || file.getValue().content().length <= byteOffset);
+        assertThat(files).as("damaged files").isNotEmpty();
+        files.keySet().forEach(name -> machine.getDisk().flipBit(name, 8L * byteOffset));
+    }
 
     /** Flips a bit wherever {@code content} is stored in a file whose name starts with {@code namePrefix}. */
     static void flipBitIn(SimulatedMachine machine, String namePrefix, byte[] content) {

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that fail, fill up, lose their data or belong to another replica. */
 class DiskScenarioTests {
@@ -167,6 +166,7 @@ class DiskScenarioTests {
     @Test
     void readOfDamagedDetailsIsRefusedSoThatItsClientTurnsToAnotherReplica() {
         try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(60_000))) {
+            scenario.network.setBulkBlocked(true);
             Command.Buy purchase = damageDifferentDetails(scenario, 3).getLast();
             SimulatedMachine damaged = scenario.getMachines().getLast();
 
@@ -183,9 +183,16 @@ class DiskScenarioTests {
     void bareMajorityWithDamagedDetailsSellsAndIsNotComplete() {
         try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(60_000))) {
             scenario.network.setBulkBlocked(true);
+            Command.Buy lostOnBoth = scenario.buySeat(scenario.getLeader(), 10);
+            scenario.storeCheckpoint();
+            scenario.getMachines()
+                    .subList(0, 2)
+                    .forEach(machine -> Corruption.flipBitIn(machine, "checkpoint", lostOnBoth.details()));
             List<Command.Buy> purchases = damageDifferentDetails(scenario, 2);
+            purchases.add(lostOnBoth);
             SimulatedMachine damaged = scenario.getMachines().getFirst();
             scenario.getMachines().getLast().kill();
+
             scenario.network.setBulkBlocked(false);
 
             for (int seatIndex = 2; seatIndex < 10; seatIndex++) {
@@ -249,7 +256,6 @@ class DiskScenarioTests {
     }
 
     @Test
-    @ExpectedToFail(value = "a start that finds damage makes a replica stale", withExceptions = AssertionError.class)
     void replicaThatRestartsWithDamagedDetailsVotesDuringItsRepair() {
         try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(60_000))) {
             scenario.network.setBulkBlocked(true);

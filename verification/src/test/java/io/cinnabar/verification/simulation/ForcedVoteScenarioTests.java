@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.backup.MergedLog;
+import io.cinnabar.backup.StoppedDirectories;
+import io.cinnabar.engine.PayloadCodec;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;
-import io.cinnabar.verification.simulation.cluster.EventQueue;
-import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.fault.Divergence;
 import java.util.Collection;
@@ -53,8 +53,8 @@ class ForcedVoteScenarioTests {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"metadata", CheckpointStore.MANIFEST_NAME, ".lines", ".details"})
-    void repairFromALaggingPeerKeepsTheOnlyCopyOfAPurchase(String damagedNameSuffix) {
+    @ValueSource(strings = {Corruption.METADATA_PATTERN, CheckpointStore.MANIFEST_NAME, ".*\\.lines", ".*\\.details"})
+    void repairFromALaggingPeerKeepsTheOnlyCopyOfAPurchase(String damagedNamePattern) {
         try (Scenario scenario =
                 new Scenario(3, new TestProfile().setCheckpointMillis(600_000).setRetentionKib(64))) {
             SimulatedMachine lost = scenario.getLeader();
@@ -66,7 +66,7 @@ class ForcedVoteScenarioTests {
             scenario.getMachines().forEach(SimulatedMachine::kill);
             lost.getDisk().erase();
             damaged.getDisk().listFiles().stream()
-                    .filter(name -> name.endsWith(damagedNameSuffix))
+                    .filter(name -> name.matches(damagedNamePattern))
                     .forEach(name -> damaged.getDisk().flipBit(name, 200));
 
             scenario.startAll();
@@ -137,7 +137,7 @@ class ForcedVoteScenarioTests {
 
     @ParameterizedTest
     @EnumSource
-    void forcedLogKeepsThePurchaseAfterDamageThatAPeerCovers(LogDamage damage) {
+    void damagedLogIsNotForcedAndItsMergeKeepsBothPurchases(LogDamage damage) {
         try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(600_000))) {
             SimulatedMachine lost = scenario.getLeader();
             SimulatedMachine lagging = scenario.listFollowers().getFirst();
@@ -146,91 +146,22 @@ class ForcedVoteScenarioTests {
             Command.Buy damagedPurchase = scenario.buySeat(lost, 0);
             appendEntries(scenario, !damage.isInLastFile());
             lagging.kill();
-            Command.Buy lastPurchase = scenario.buySeat(lost, 1);
+            scenario.buySeat(lost, 1);
             scenario.getMachines().forEach(SimulatedMachine::kill);
             lost.getDisk().erase();
-            forced.forceVoting();
             damage.inject(forced, damagedPurchase);
-
             startAlone(scenario, forced);
-            scenario.startAll();
 
-            scenario.checkPurchased(damagedPurchase);
-            scenario.checkPurchased(lastPurchase);
-            scenario.getMachines().forEach(SimulatedMachine::kill);
-            scenario.startAll();
-            scenario.checkPurchased(lastPurchase);
-        }
-    }
+            assertThatThrownBy(forced::forceVoting).hasMessageContaining("cinnabar salvage");
 
-    /** A stalled replay offers no state, like a conversion from an earlier release. */
-    @Test
-    void forcedLogLeadsWithoutAStateAndStaysForcedUntilItHasOne() {
-        try (Scenario scenario =
-                new Scenario(3, new TestProfile().setMaxBacklogEntries(20).setCheckpointMillis(600_000))) {
-            SimulatedMachine lost = scenario.getLeader();
-            SimulatedMachine lagging = scenario.listFollowers().getFirst();
-            SimulatedMachine forced = scenario.listFollowers().getLast();
-            scenario.storeCheckpoint();
-            Command.Buy damagedPurchase = scenario.buySeat(lost, 0);
-            appendEntries(scenario, true);
-            lagging.kill();
-            Command.Buy lastPurchase = scenario.buySeat(lost, 1);
-            scenario.getMachines().forEach(SimulatedMachine::kill);
-            lost.getDisk().erase();
-            forced.forceVoting();
-            LogDamage.MISSING_FILE.inject(forced, damagedPurchase);
-
-            scenario.startAll();
-            scenario.waitUntil(() -> Scenario.hasReached(lagging, "engine_started"));
-            lagging.stall(ExecutorKind.BACKGROUND, 10 * EventQueue.SECOND);
-            scenario.waitUntil(() -> forced.getStatus().role() == ReplicaStatus.Role.LEADER);
-            scenario.runMillis(500);
-            ReplicaStatus status = forced.getStatus();
-            scenario.getMachines().forEach(SimulatedMachine::losePower);
-            scenario.startAll();
-
-            scenario.checkPurchased(damagedPurchase);
-            scenario.checkPurchased(lastPurchase);
-            assertThat(status.role()).isEqualTo(ReplicaStatus.Role.LEADER);
-            assertThat(status.appliedIndex()).isZero();
-        }
-    }
-
-    @Test
-    void intactLogDoesNotSkipBecauseADamagedForcedLogIsLonger() {
-        try (Scenario scenario =
-                new Scenario(5, new TestProfile().setShortLogKib(1).setCheckpointMillis(600_000))) {
-            List<SimulatedMachine> followers = scenario.listFollowers();
-            SimulatedMachine skipped = followers.get(0);
-            SimulatedMachine intact = followers.get(1);
-            SimulatedMachine forced = followers.get(2);
-            List<SimulatedMachine> lost = scenario.listOthers(List.of(skipped, intact, forced));
-            skipped.kill();
-            scenario.buySeat(intact, 0);
-            appendEntries(scenario, false);
-            intact.kill();
-            Command.Buy damagedPurchase = scenario.buySeat(forced, 1);
-            appendEntries(scenario, true);
-            scenario.network.setBulkBlocked(true);
-            skipped.start();
-            scenario.waitUntil(() -> skipped.hasGap() && skipped.getStatus().isVoting());
-            forced.kill();
-            appendEntries(scenario, false);
-            scenario.getMachines().forEach(SimulatedMachine::kill);
-            scenario.network.setBulkBlocked(false);
-            lost.forEach(machine -> machine.getDisk().erase());
-            LogDamage.OLD_ENTRY.inject(forced, damagedPurchase);
-            forced.forceVoting();
-
-            scenario.startAll();
-            scenario.waitUntil(() -> Scenario.hasReached(forced, "engine_started")
-                    || forced.getStatus().repairCount() > 0);
-            // As with a large state, the replay reaches the damage only after the election.
-            forced.stall(ExecutorKind.BACKGROUND, 5 * EventQueue.SECOND);
-            scenario.runMillis(10_000);
-
-            assertThat(intact.hasGap()).isFalse();
+            try (StoppedDirectories contents = new StoppedDirectories(List.of(forced.getDisk(), lagging.getDisk()))) {
+                MergedLog log = new MergedLog(contents.getLogs(), List.of());
+                for (long index = 1; index <= scenario.getLastIndex(); index++) {
+                    assertThat(PayloadCodec.unpack(log.readEntry(index)))
+                            .usingRecursiveComparison()
+                            .isEqualTo(scenario.context.oracle().getEntry(index));
+                }
+            }
         }
     }
 

@@ -124,7 +124,9 @@ class GapScenarioTests {
     void powerLossAtEveryFileOperationOfASkipLosesNoSale(RouteChoice route) {
         long undoneSkipCount = 0;
         long restartWithGapCount = 0;
-        for (int operationCount = 0; operationCount < 16; operationCount++) {
+        // Whether a power loss keeps an unsynced skip is a random draw, so a last run discards all unsynced data.
+        int operationCount = 16;
+        for (int runIndex = 0; runIndex <= operationCount; runIndex++) {
             try (Scenario scenario = createScenario(3, route)) {
                 SimulatedMachine leader = scenario.getLeader();
                 SimulatedMachine skipped = scenario.listFollowers().getFirst();
@@ -132,7 +134,7 @@ class GapScenarioTests {
                 skipped.kill();
                 scenario.runMillis(2000);
                 Command.Buy purchase = scenario.buySeat(leader, 0);
-                int successCount = operationCount;
+                int successCount = runIndex % operationCount;
                 scenario.cluster.getGaps().setSkipListener(_ -> {
                     scenario.cluster.getGaps().setSkipListener(_ -> {});
                     skipped.getDisk().crashAfter(successCount);
@@ -140,6 +142,9 @@ class GapScenarioTests {
                 });
                 skipped.start();
                 scenario.waitUntil(() -> !skipped.isRunning());
+                if (runIndex == operationCount) {
+                    skipped.getDisk().discardUnsyncedData();
+                }
 
                 scenario.getMachines().forEach(SimulatedMachine::losePower);
                 leader.getDisk().erase();

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.protocol.admin.SalesState;
-import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
 import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
@@ -106,18 +106,17 @@ class HealthScenarioTests {
 
     @Test
     void forcedReplicaWithDamageThatNoPeerCoversAsksForAnOperator() {
-        try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(600_000))) {
+        try (Scenario scenario =
+                new Scenario(3, new TestProfile().setCheckpointMillis(600_000).setRetentionKib(64))) {
             SimulatedMachine lost = scenario.getLeader();
-            SimulatedMachine lagging = scenario.listFollowers().getFirst();
+            SimulatedMachine emptied = scenario.listFollowers().getFirst();
             SimulatedMachine forced = scenario.listFollowers().getLast();
-            scenario.storeCheckpoint();
-            lagging.kill();
-            Command.Buy damagedPurchase = scenario.buySeat(lost, 0);
-            scenario.buySeat(lost, 1);
-            scenario.runMillis(500);
+            scenario.discardLogPrefix();
             scenario.getMachines().forEach(SimulatedMachine::kill);
             lost.getDisk().erase();
-            Corruption.flipBitIn(forced, "log", damagedPurchase.details());
+            emptied.getDisk().erase();
+            emptied.forceVoting();
+            forced.getDisk().flipBit(CheckpointStore.MANIFEST_NAME, 200);
             forced.forceVoting();
             scenario.startAll();
             scenario.runMillis(DETECTION_MILLIS);
@@ -125,7 +124,7 @@ class HealthScenarioTests {
             assertThat(evaluateCluster(scenario).warnings())
                     .singleElement()
                     .asString()
-                    .contains("Replica " + forced.getId(), "--discard-gap");
+                    .contains("Replica " + forced.getId(), "cinnabar salvage");
         }
     }
 

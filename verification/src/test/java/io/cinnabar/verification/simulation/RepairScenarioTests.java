@@ -49,7 +49,7 @@ class RepairScenarioTests {
             scenario.waitUntil(() -> !victim.mayDiverge());
             victim.losePower();
             if (isMetadataDamaged) {
-                victim.getDisk().flipBit("metadata", 200);
+                Corruption.flipBitInFiles(victim, Corruption.METADATA_PATTERN);
             }
             victim.start();
 
@@ -143,13 +143,13 @@ class RepairScenarioTests {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"metadata", "checkpoint.index"})
-    void damageThatAStartFindsIsCounted(String name) {
+    @ValueSource(strings = {Corruption.METADATA_PATTERN, "checkpoint.index"})
+    void damageThatAStartFindsIsCounted(String namePattern) {
         try (Scenario scenario = new Scenario(3, RARE_CHECKPOINTS)) {
             scenario.storeCheckpoint();
             SimulatedMachine victim = scenario.listFollowers().getFirst();
             victim.kill();
-            victim.getDisk().flipBit(name, 200);
+            Corruption.flipBitInFiles(victim, namePattern);
 
             victim.start();
 

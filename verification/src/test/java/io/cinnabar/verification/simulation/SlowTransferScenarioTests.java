@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transfer over a slow link ends, and until then exhausts no replica's resources. */
 class SlowTransferScenarioTests {
@@ -62,7 +61,7 @@ class SlowTransferScenarioTests {
     }
 
     @Test
-    void overduePurgeEndsTheLeases() {
+    void slowTransferDoesNotDelayAPurge() {
         missPurchases(new TestProfile().setPurgeMillis(3_000).setCheckpointMillis(200), 60_000);
         Command.Buy erased = scenario.buySeat(scenario.getLeader(), BOOKING_COUNT);
         scenario.storeCheckpoint();
@@ -81,7 +80,7 @@ class SlowTransferScenarioTests {
     }
 
     @Test
-    void retirementOnAnIdleClusterKeepsTheDetailsOfALeasedSnapshot() {
+    void retirementOnAnIdleClusterDoesNotStopATransfer() {
         missPurchases(new TestProfile(), 60_000);
         DepartureDefinition definition =
                 Workload.createLoadCommand(Scenario.DEPARTURE).definition();
@@ -165,8 +164,7 @@ class SlowTransferScenarioTests {
     }
 
     @Test
-    @ExpectedToFail("the replica needs every change, and the link delivers them more slowly than they are made")
-    void rejoinEndsWhileTheStateChangesFasterThanTheLinkDelivers() {
+    void statusHasBothRatesWhileTheStateChangesFasterThanTheLinkDelivers() {
         missPurchases(new TestProfile(), 60_000);
         startTransfer(32 * KIB);
         for (SimulatedMachine source : scenario.listOthers(List.of(subject))) {
@@ -175,7 +173,10 @@ class SlowTransferScenarioTests {
 
         replaceBookings(120, 60_000);
 
-        assertThat(isSubjectComplete()).isTrue();
+        assertThat(subject.getStatus().health().warnings())
+                .singleElement()
+                .asString()
+                .matches("The rejoin cannot end .* receives \\d{4,5} bytes/s, and the log grows by \\d{6} bytes/s.");
     }
 
     private void missPurchases(TestProfile profile, int detailsBytes) {

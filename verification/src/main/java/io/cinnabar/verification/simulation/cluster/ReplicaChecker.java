@@ -30,6 +30,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     private long countedRecoveryMillis = -1;
     private int repairCount;
     private int startedRepairCount;
+    private int failedTransferCount;
     private boolean hasDamagedDetails;
 
     /** The statuses until the transfer must have failed and the replica stopped serving; 0 if no failure is expected. */
@@ -68,6 +69,11 @@ public final class ReplicaChecker implements ReplicaObserver {
     /** Counts over all processes. A repair without a data fault is a violation. */
     public int getStartedRepairCount() {
         return startedRepairCount;
+    }
+
+    /** Counts over all processes the transfers that failed after their engine had started. */
+    public int getFailedTransferCount() {
+        return failedTransferCount;
     }
 
     /** A failed transfer answers its waiting reads at once. The recovery handles the failure by its next tick. */
@@ -125,6 +131,7 @@ public final class ReplicaChecker implements ReplicaObserver {
 
     @Override
     public void onTransferFailed(boolean isServing) {
+        failedTransferCount++;
         if (isServing) {
             throw Invariant.READ_MATCHES_ORACLE.createViolation(
                     "replicaId=%d serves the state of a failed transfer", replicaId);
@@ -190,6 +197,9 @@ public final class ReplicaChecker implements ReplicaObserver {
             eventNames.add(event.name());
             if (event.name().equals("read_demanded_details") && !previousNames.contains(event.name())) {
                 counters.increment(Counter.READS_WAITING_FOR_DETAILS);
+            }
+            if (event.name().equals("details_omitted") && !previousNames.contains(event.name())) {
+                counters.increment(Counter.TRANSFERS_WITH_OMITTED_DETAILS);
             }
             if (event.name().equals("log_pulled") && event.millis() != countedRecoveryMillis) {
                 countedRecoveryMillis = event.millis();

@@ -130,7 +130,12 @@ final class DataFaults {
                             case ROLL_BACK_BLOCKS -> Counter.BLOCK_ROLLBACKS;
                         });
         countBesideGap(machine, isHidden ? Counter.ROLLBACKS_BESIDE_GAP : Counter.DATA_LOSSES_BESIDE_GAP);
-        machine.getDisk().restore(image, mode);
+        // Without a random draw, so that the regression seeds keep their faults.
+        if (machine.getStartCount() % 2 == 0) {
+            machine.getDisk().restoreWithoutReboot(image, mode);
+        } else {
+            machine.getDisk().restore(image, mode);
+        }
         getVictim(machine).isRollbackHidden |= isHidden;
     }
 

@@ -1,0 +1,50 @@
+package io.cinnabar.inventory.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.protocol.inventory.Limits;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RequestRecordsTests extends StoredDepartureTestBase {
+    @Test
+    void fullRingOverwritesItsOldestRecordsAndNoBookingId() {
+        int evictedCount = Limits.MAX_USED_IDS + 1000;
+        int addedCount = evictedCount + Limits.MAX_USED_IDS;
+        departure.usedIds.add(0, 0, 0);
+        departure.buildIndexes();
+
+        IntStream.range(0, addedCount).forEach(id -> departure.requests.addRecord(0, id, id, true));
+
+        assertThat(IntStream.range(0, addedCount)
+                        .filter(id -> departure.requests.findUse(0, id, id)
+                                != (id < evictedCount ? KeyUse.NONE : KeyUse.SAME_REQUEST))
+                        .limit(10))
+                .isEmpty();
+        assertThat(departure.usedIds.findOtherKeyCount(0, 0)).isZero();
+        assertThat(departure.usedIds.findOtherKeyCount(0, evictedCount)).isEqualTo(UsedIds.NOT_FOUND);
+    }
+
+    @Test
+    void anotherFingerprintShowsWhetherTheRecordIsASale() {
+        departure.requests.addRecord(0, 1, 7, true);
+        departure.requests.addRecord(0, 2, 7, false);
+
+        assertThat(List.of(1, 2, 3))
+                .map(id -> departure.requests.findUse(0, id, 8))
+                .containsExactly(KeyUse.OTHER_SALE, KeyUse.OTHER_REQUEST, KeyUse.NONE);
+    }
+
+    @Test
+    void recordsAreDiscardedWithTheUsedIds() {
+        int emptyBytes = departure.image.getUsedBytes();
+        IntStream.range(0, 1000).forEach(id -> departure.requests.addRecord(0, id, id, false));
+
+        departure.usedIds.clear();
+        departure.forwards.discardRetirementForwards();
+
+        assertThat(departure.image.getUsedBytes()).isEqualTo(emptyBytes);
+        assertThat(departure.requests.findUse(0, 1, 1)).isEqualTo(KeyUse.NONE);
+    }
+}

@@ -1,0 +1,38 @@
+package io.cinnabar.migration;
+
+import io.cinnabar.backup.BackupHeader;
+import io.cinnabar.backup.BackupProgress;
+import io.cinnabar.backup.BackupReader;
+import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.StoreSettings;
+import io.cinnabar.storage.file.FileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Is {@link BackupReader} for the backups of all releases. */
+public final class ConvertingBackupReader {
+    private ConvertingBackupReader() {}
+
+    public static BackupHeader verify(Path file, BackupProgress progress) throws IOException {
+        BackupHeader header = BackupReader.findUnconvertedHeader(file);
+        if (header == null) {
+            return BackupReader.verify(file, progress);
+        }
+        try (OldBackup backup = new OldBackup(file, header)) {
+            backup.verify(doneBytes -> progress.onProgress(doneBytes, header.stateBytes()));
+        }
+        return header;
+    }
+
+    /** Makes the backup the checkpoint of a data directory that has none. */
+    public static void restore(Path file, FileSystem dataDirectory, BackupProgress progress) throws IOException {
+        if (BackupReader.findUnconvertedHeader(file) == null) {
+            BackupReader.restore(file, dataDirectory, progress);
+            return;
+        }
+        try (OldBackup backup = new OldBackup(file, verify(file, progress));
+                CheckpointStore store = CheckpointStore.open(dataDirectory, StoreSettings.DEFAULT, Runnable::run)) {
+            backup.restore(store);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.cinnabar.migration;
+
+import io.cinnabar.backup.BackupHeader;
+import io.cinnabar.backup.Salvage;
+import io.cinnabar.backup.StoppedDirectories;
+import io.cinnabar.replica.storage.UnconvertedData;
+import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.FileSystem;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+
+/** Runs a {@link Salvage} on directories of any release. It changes none of them. */
+public final class ConvertingSalvage {
+    private ConvertingSalvage() {}
+
+    @FunctionalInterface
+    public interface Writer {
+        BackupHeader writeBackup(Salvage salvage) throws IOException;
+    }
+
+    /** Converts the state of release 0.1, if needed, in a private temporary directory beside {@code backupFile}. */
+    public static BackupHeader runSalvage(List<FileSystem> directories, Path backupFile, Writer writer)
+            throws IOException {
+        try (StoppedDirectories contents = new StoppedDirectories(directories)) {
+            if (!needsConversion(directories, contents)) {
+                try (Salvage salvage = new Salvage(contents)) {
+                    return writer.writeBackup(salvage);
+                }
+            }
+            Path parentDirectory =
+                    Objects.requireNonNull(backupFile.toAbsolutePath().getParent());
+            Path temporaryDirectory = Files.createTempDirectory(parentDirectory, "cinnabar-conversion-");
+            FileSystem temporaryFiles = new DiskFileSystem(temporaryDirectory);
+            try (Salvage salvage =
+                    new Salvage(contents, addConvertedCheckpoint(directories, contents, temporaryFiles))) {
+                return writer.writeBackup(salvage);
+            } finally {
+                temporaryFiles.listFiles().forEach(temporaryFiles::delete);
+                Files.delete(temporaryDirectory);
+            }
+        }
+    }
+
+    private static boolean needsConversion(List<FileSystem> directories, StoppedDirectories contents) {
+        return contents.getCheckpoints().stream()
+                        .allMatch(checkpoint -> checkpoint.getPoint().index() == 0)
+                && directories.stream()
+                        .anyMatch(files ->
+                                UnconvertedData.hasOldCheckpoint(files) || UnconvertedData.hasOnlyOldLog(files));
+    }
+
+    /** Returns the time of its last committed entry. */
+    private static long addConvertedCheckpoint(
+            List<FileSystem> directories, StoppedDirectories contents, FileSystem target) {
+        try (MergedConversion conversion =
+                new MergedConversion(directories, contents.getLogs(), CapacityGuard.MAX_TABLE_BYTES)) {
+            if (conversion.getPoint().index() > 0) {
+                conversion.storeCheckpoint(target);
+                contents.addCheckpoint(target);
+            }
+            return conversion.getCommittedLogTime();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.cinnabar.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The reply to one read of a snapshot scan, which visits every segment at one log index. Such a read has one key, a random
+ * id of the scan, and ends with the i32 index of a page. Index 0 starts the scan, and all reads go to one replica.
+ *
+ * <pre>
+ * result  u8 {@link Status}, i64 logIndex, then per segment: i32 length, the state machine's result
+ * </pre>
+ *
+ * @param logIndex of the snapshot, if the status is {@link Status#MORE} or {@link Status#LAST}
+ */
+public record ScanPage<T>(Status status, long logIndex, List<T> rows) {
+    /** Sent by ordinal. */
+    public enum Status {
+        /** The page is not ready. Repeat the read. */
+        PENDING,
+        /** The page with the next index follows. */
+        MORE,
+        LAST,
+        /** The replica no longer has the scan. Start another. */
+        EXPIRED
+    }
+
+    /** {@code rowDecoder} is that of {@link #readRows}. */
+    public static <T> ScanPage<T> read(ByteReader reader, Function<ByteReader, List<T>> rowDecoder) {
+        return new ScanPage<>(reader.readEnum(Status.values()), reader.readLong(), readRows(reader, rowDecoder));
+    }
+
+    /** Reads sized results to the end of {@code reader}. {@code rowDecoder} returns the rows of one segment. */
+    public static <T> List<T> readRows(ByteReader reader, Function<ByteReader, List<T>> rowDecoder) {
+        List<T> rows = new ArrayList<>();
+        while (reader.getRemaining() > 0) {
+            int length = reader.readInt();
+            ByteReader result = new ByteReader(reader.getArray(), reader.skip(length), length);
+            ResultCode.read(result);
+            rows.addAll(rowDecoder.apply(result));
+        }
+        return List.copyOf(rows);
+    }
+}

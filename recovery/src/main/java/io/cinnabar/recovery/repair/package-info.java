@@ -1,0 +1,2 @@
+/** Replaces damaged details while the state stays in use. */
+package io.cinnabar.recovery.repair;

@@ -1,0 +1,101 @@
+package io.cinnabar.storage.metadata;
+
+import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.log.OpenedLog;
+import io.cinnabar.storage.metadata.MetadataFile.Condition;
+import io.cinnabar.storage.metadata.MetadataFile.Generation;
+import io.cinnabar.storage.metadata.StoredMetadata.RunState;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a {@link MetadataFile} and its {@link SyncRecord} in step, and decides from both whether a restore happened. */
+final class GuardedMetadata {
+    private final FileSystem fileSystem;
+    private final MetadataFile file;
+    private final SyncRecord syncRecord;
+    private final Generation opened;
+    private boolean isLogProvenComplete;
+    private @Nullable String rollback;
+    private boolean hasRestoredFiles;
+
+    GuardedMetadata(FileSystem fileSystem, DirectoryIdentity identity) {
+        this.fileSystem = fileSystem;
+        file = new MetadataFile(fileSystem);
+        opened = file.read();
+        syncRecord = new SyncRecord(fileSystem, identity);
+        hasRestoredFiles = opened.condition() == Condition.COPY;
+        isLogProvenComplete = isFinal() && opened.metadata().syncedEntry().index() == 0;
+        if (opened.condition() != Condition.DAMAGED
+                && opened.metadata().runState() != RunState.FORCED
+                && !syncRecord.isCurrent(opened.getNumber())
+                && syncRecord.getDurableGeneration() > opened.getNumber()) {
+            rollback = "file=%s was rolled back: this machine has synced generation=%d"
+                    .formatted(getPath(), syncRecord.getDurableGeneration());
+        }
+    }
+
+    Generation getOpened() {
+        return opened;
+    }
+
+    /** Without birth times, a restored final generation could have the inode number of its deleted original. */
+    private boolean isFinal() {
+        return opened.metadata().runState() != RunState.RUNNING && opened.hasBirthTime();
+    }
+
+    /** See {@link DataDirectory#examineLog}. */
+    void examineLog(OpenedLog log, boolean hasOtherDamage) {
+        boolean isRecordCurrent =
+                opened.metadata().runState() == RunState.RUNNING && syncRecord.isCurrent(opened.getNumber());
+        EntryId expected =
+                isRecordCurrent ? syncRecord.getEntry() : opened.metadata().syncedEntry();
+        boolean isHeld = expected.isHeldBy(log);
+        boolean isLastAcknowledged = isRecordCurrent || isFinal();
+        isLogProvenComplete = isHeld && isLastAcknowledged;
+        if (!isHeld && isLastAcknowledged && !hasOtherDamage) {
+            rollback = "the log was rolled back: it ends at index=%d, without the synced entry with index=%d term=%d"
+                    .formatted(log.getLastIndex(), expected.index(), expected.term());
+        }
+        // The evidence of a rollback must last until the metadata has marked the replica as stale.
+        if (rollback == null) {
+            syncRecord.setEntry(isHeld ? EntryId.getLastEntry(log) : expected);
+        }
+    }
+
+    /** Describes the proof that the directory lacks something that it had synced, if there is one. */
+    @Nullable
+    String getRollback() {
+        return rollback;
+    }
+
+    /** Describes why the directory may have been restored, or returns null. */
+    @Nullable
+    String getCopyCause() {
+        if (rollback != null) {
+            return rollback;
+        }
+        if (opened.condition() == Condition.COPY) {
+            return "directory=%s was copied or restored".formatted(fileSystem.getDirectoryPath());
+        }
+        return opened.condition() == Condition.CHANGED && !isLogProvenComplete
+                ? "file=%s was overwritten, or its owner, mode or link count changed, and neither a clean stop nor a record in the runtime directory proves that the log is complete"
+                        .formatted(getPath())
+                : null;
+    }
+
+    void write(StoredMetadata metadata) {
+        syncRecord.setDurableGeneration(file.write(metadata, syncRecord::setPendingGeneration));
+        if (hasRestoredFiles) {
+            // A power loss must not undo their deletion, which would make the directory a copy again.
+            fileSystem.syncDirectory();
+            hasRestoredFiles = false;
+        }
+    }
+
+    SyncRecord getSyncRecord() {
+        return syncRecord;
+    }
+
+    private String getPath() {
+        return fileSystem.getPath(opened.name());
+    }
+}
