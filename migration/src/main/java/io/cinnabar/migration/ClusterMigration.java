@@ -7,7 +7,6 @@ import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -109,7 +108,7 @@ public record ClusterMigration(boolean acceptsDataLoss, long nowMillis, int maxT
             if (loss != null) {
                 requireAcceptedLoss(loss);
             }
-            requireEndedRetries(conversion.findLastRetentionEnd());
+            conversion.requireEndedRetries(nowMillis);
             targets.forEach(MigratedDirectory::beginConversion);
             if (point.index() > 0) {
                 CheckpointFiles.deleteCheckpoint(targets.getFirst().files());
@@ -147,16 +146,6 @@ public record ClusterMigration(boolean acceptsDataLoss, long nowMillis, int maxT
         if (!acceptsDataLoss) {
             throw new StorageException(loss + ". Nothing was changed: add the other replicas' directories or, if they"
                     + " are lost, confirm with --accept-data-loss");
-        }
-    }
-
-    private void requireEndedRetries(long retentionEnd) {
-        if (retentionEnd >= nowMillis) {
-            throw new StorageException(
-                    ("release 0.1 would answer retries until time=%s, but this release would execute them again."
-                                    + " Nothing was changed: wait until then or, if no application will retry a request,"
-                                    + " confirm with --retries-ended")
-                            .formatted(Instant.ofEpochMilli(retentionEnd)));
         }
     }
 }

@@ -24,6 +24,17 @@ public final class ConvertingBackupReader {
         return header;
     }
 
+    /** Refuses a {@linkplain #verify verified} backup of release 0.1 with results that outlast {@code nowMillis}. */
+    public static void requireEndedRetries(Path file, long nowMillis) throws IOException {
+        BackupHeader header = BackupReader.findUnconvertedHeader(file);
+        if (header != null) {
+            try (InventoryConversion conversion =
+                    new InventoryConversion(new OldBackup(file, header), CapacityGuard.MAX_TABLE_BYTES)) {
+                conversion.requireEndedRetries(nowMillis);
+            }
+        }
+    }
+
     /** Makes the backup the checkpoint of a data directory that has none. */
     public static void restore(Path file, FileSystem dataDirectory, BackupProgress progress) throws IOException {
         if (BackupReader.findUnconvertedHeader(file) == null) {

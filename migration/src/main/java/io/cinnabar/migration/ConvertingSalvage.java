@@ -21,8 +21,12 @@ public final class ConvertingSalvage {
         BackupHeader writeBackup(Salvage salvage) throws IOException;
     }
 
-    /** Converts the state of release 0.1, if needed, in a private temporary directory beside {@code backupFile}. */
-    public static BackupHeader runSalvage(List<FileSystem> directories, Path backupFile, Writer writer)
+    /**
+     * Converts the state of release 0.1, if needed, in a private temporary directory beside {@code backupFile}.
+     *
+     * @param nowMillis see {@link ClusterMigration}
+     */
+    public static BackupHeader runSalvage(List<FileSystem> directories, Path backupFile, long nowMillis, Writer writer)
             throws IOException {
         try (StoppedDirectories contents = new StoppedDirectories(directories)) {
             if (!needsConversion(directories, contents)) {
@@ -35,7 +39,7 @@ public final class ConvertingSalvage {
             Path temporaryDirectory = Files.createTempDirectory(parentDirectory, "cinnabar-conversion-");
             FileSystem temporaryFiles = new DiskFileSystem(temporaryDirectory);
             try (Salvage salvage =
-                    new Salvage(contents, addConvertedCheckpoint(directories, contents, temporaryFiles))) {
+                    new Salvage(contents, addConvertedCheckpoint(directories, contents, nowMillis, temporaryFiles))) {
                 return writer.writeBackup(salvage);
             } finally {
                 temporaryFiles.listFiles().forEach(temporaryFiles::delete);
@@ -54,9 +58,10 @@ public final class ConvertingSalvage {
 
     /** Returns the time of its last committed entry. */
     private static long addConvertedCheckpoint(
-            List<FileSystem> directories, StoppedDirectories contents, FileSystem target) {
+            List<FileSystem> directories, StoppedDirectories contents, long nowMillis, FileSystem target) {
         try (MergedConversion conversion =
                 new MergedConversion(directories, contents.getLogs(), CapacityGuard.MAX_TABLE_BYTES)) {
+            conversion.requireEndedRetries(nowMillis);
             if (conversion.getPoint().index() > 0) {
                 conversion.storeCheckpoint(target);
                 contents.addCheckpoint(target);

@@ -19,6 +19,7 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.StorageException;
+import java.time.Instant;
 import java.util.zip.CRC32C;
 
 /**
@@ -69,15 +70,22 @@ final class InventoryConversion implements AutoCloseable {
         return point;
     }
 
-    /** Returns the time until which release 0.1 would have kept its last result, or 0 if it has none. */
-    long findLastRetentionEnd() {
+    /** @throws StorageException if release 0.1 would still answer a retry from a stored result at {@code nowMillis} */
+    void requireEndedRetries(long nowMillis) {
+        importOnce();
         long[] retentionEnd = {0};
         for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
             ResultStore.forEachResult(engine.getState().getSharedSegment(partitionNumber), point.logTime(), stored -> {
                 retentionEnd[0] = Math.max(retentionEnd[0], stored.retentionEnd());
             });
         }
-        return retentionEnd[0];
+        if (retentionEnd[0] >= nowMillis) {
+            throw new StorageException(
+                    ("release 0.1 would answer retries until time=%s, but this release would execute them again."
+                                    + " Nothing was changed: wait until then or, if no application will retry a request,"
+                                    + " confirm with --retries-ended")
+                            .formatted(Instant.ofEpochMilli(retentionEnd[0])));
+        }
     }
 
     /** The bytes follow {@code formatVersion}, that of the next entry, as a peer of release 0.2 may have converted there. */

@@ -71,8 +71,8 @@ final class MergedConversion implements AutoCloseable {
         return loss;
     }
 
-    long findLastRetentionEnd() {
-        return conversion.findLastRetentionEnd();
+    void requireEndedRetries(long nowMillis) {
+        conversion.requireEndedRetries(nowMillis);
     }
 
     void storeCheckpoint(FileSystem target) {

@@ -3,6 +3,7 @@ package io.cinnabar.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.FormatVersion;
@@ -25,6 +26,8 @@ import io.cinnabar.storage.log.LogSettings;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,9 +35,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -101,6 +106,27 @@ class ClusterMigrationTests {
                 new ClusterMigration(true, entries.getLast().logTime());
 
         assertRefused(() -> convertDirectories(migration, 1, 2, 3), "--retries-ended");
+    }
+
+    @Test
+    void salvageRefusesUnexpiredResults(@TempDir Path directory) {
+        assertThatThrownBy(() -> ConvertingSalvage.runSalvage(
+                        List.copyOf(disks),
+                        directory.resolve("backup"),
+                        entries.getLast().logTime(),
+                        _ -> fail("the backup was written")))
+                .hasMessageContaining("--retries-ended");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void backupIsRefusedUntilItsResultsHaveExpired(@TempDir Path directory) throws IOException {
+        Path backup = Files.write(directory.resolve("backup"), history.backup());
+        long lastLogTime = entries.getLast().logTime();
+
+        assertThatThrownBy(() -> ConvertingBackupReader.requireEndedRetries(backup, lastLogTime))
+                .hasMessageContaining("--retries-ended");
+        ConvertingBackupReader.requireEndedRetries(backup, lastLogTime + TimeUnit.DAYS.toMillis(2));
     }
 
     @Test

@@ -41,6 +41,9 @@ public final class BackupCommand extends ClientCommand {
                     "Back up this replica's checkpoint and log, without a running cluster. It lacks the sales that the replica has not received.")
     boolean usesStoredCheckpoint;
 
+    @Mixin
+    RetriesOption retries;
+
     @Override
     protected int run() throws IOException, InterruptedException {
         ClusterConfiguration cluster = replica.getCluster();
@@ -75,7 +78,7 @@ public final class BackupCommand extends ClientCommand {
             return backup.copyStoredCheckpoint(file, progress);
         }
         try (ReadOnlyFileSystem files = ReadOnlyFileSystem.openLocked(backup.dataDirectory())) {
-            return ConvertingSalvage.runSalvage(List.of(files), file, salvage -> {
+            return ConvertingSalvage.runSalvage(List.of(files), file, retries.getNowMillis(), salvage -> {
                 if (!salvage.listLosses().isEmpty()) {
                     throw new IOException(
                             "directory=%s is damaged: use `cinnabar salvage`".formatted(backup.dataDirectory()));

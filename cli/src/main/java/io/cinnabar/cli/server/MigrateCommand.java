@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,10 +33,8 @@ public final class MigrateCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "DIRECTORY", description = DataDirectories.DESCRIPTION)
     List<Path> paths;
 
-    @Option(
-            names = "--retries-ended",
-            description = "Confirms that no application will retry a request that it sent to release 0.1.")
-    boolean hasRetryingEnded;
+    @Mixin
+    RetriesOption retries;
 
     @Option(
             names = "--accept-data-loss",
@@ -51,8 +50,8 @@ public final class MigrateCommand implements Callable<Integer> {
                 identities.put(new DiskFileSystem(path), directories.getIdentity(path));
             }
         }
-        long nowMillis = hasRetryingEnded ? Long.MAX_VALUE : System.currentTimeMillis();
-        int convertedCount = new ClusterMigration(acceptsDataLoss, nowMillis).convertDirectories(identities);
+        int convertedCount =
+                new ClusterMigration(acceptsDataLoss, retries.getNowMillis()).convertDirectories(identities);
         PrintWriter out = spec.commandLine().getOut();
         out.printf("Directories converted: %d; already current: %d.%n", convertedCount, paths.size() - convertedCount);
         List<Integer> otherIds = IntStream.rangeClosed(

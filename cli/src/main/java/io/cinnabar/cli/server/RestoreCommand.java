@@ -9,6 +9,7 @@ import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
@@ -23,6 +24,9 @@ public final class RestoreCommand extends FormatCommand {
             description = "On loopback, use neither TLS nor tokens, even if the backup's cluster may have used them.")
     boolean allowsUnauthenticated;
 
+    @Mixin
+    RetriesOption retries;
+
     private boolean dropsTokens;
 
     @Override
@@ -35,6 +39,7 @@ public final class RestoreCommand extends FormatCommand {
             throw new ParameterException(spec.commandLine(), "--no-tls needs loopback addresses, and excludes --tls");
         }
         BackupSummary backup = BackupSummary.verifyFile(file);
+        ConvertingBackupReader.requireEndedRetries(file, retries.getNowMillis());
         backup.print(spec.commandLine().getOut());
         if (!backup.unauthenticated() && !allowsUnauthenticated) {
             isTlsForced = true;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,11 +35,14 @@ public final class SalvageCommand implements Callable<Integer> {
             description = "Write the backup although entries or details are damaged in every directory.")
     boolean acceptsDataLoss;
 
+    @Mixin
+    RetriesOption retries;
+
     @Override
     public Integer call() throws IOException {
         try (DataDirectories directories = new DataDirectories(paths)) {
             BackupHeader header = ConvertingSalvage.runSalvage(
-                    directories.getViews(), file, salvage -> writeBackup(salvage, directories));
+                    directories.getViews(), file, retries.getNowMillis(), salvage -> writeBackup(salvage, directories));
             new BackupSummary(header).print(spec.commandLine().getOut());
         }
         return ExitCode.OK;
