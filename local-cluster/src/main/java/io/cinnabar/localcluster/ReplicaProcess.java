@@ -1,6 +1,7 @@
 package io.cinnabar.localcluster;
 
 import io.cinnabar.server.runtime.ResidentMemory;
+import io.cinnabar.storage.file.RuntimeDirectory;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -190,6 +191,12 @@ public final class ReplicaProcess implements AutoCloseable {
     public synchronized void eraseData() {
         requireNotRunning();
         Directories.clear(dataDirectory);
+    }
+
+    /** Deletes what the replica keeps in memory between its processes, as a reboot does. */
+    public synchronized void eraseRuntimeFiles() {
+        requireNotRunning();
+        RuntimeDirectory.DEFAULT.deleteFiles(dataDirectory);
     }
 
     /** Copies the data directory to {@code target}. The process must be paused or not running. */

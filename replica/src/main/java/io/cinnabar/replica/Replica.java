@@ -119,7 +119,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         recoveryDriver =
                 new RecoveryDriver(environment, settings.recovery(), storage, raft, applier, proposals, core, observer);
         recovery = recoveryDriver.getRecovery();
-        repairCount = storage.hasFoundDamage() && !storage.isStaleAndEmpty(environment.getReplicaCount()) ? 1 : 0;
+        repairCount = storage.hasDamagedFile() && !storage.isStaleAndEmpty(environment.getReplicaCount()) ? 1 : 0;
         registry = new ReplicaRegistry(core);
     }
 

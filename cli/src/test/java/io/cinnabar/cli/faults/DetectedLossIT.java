@@ -23,6 +23,8 @@ class DetectedLossIT extends ClusterUnderLoad {
         }
 
         cluster.killReplicas(replicaIds);
+        // Without a reboot, the sync records would prove the rollback, and no replica would vote.
+        replicaIds.forEach(cluster::rebootMachine);
         replicaIds.forEach(replicaId -> cluster.restoreData(replicaId, RestoreMethod.REPLACING_DIRECTORY));
         cluster.recoverAll();
         load.stopAndAudit();

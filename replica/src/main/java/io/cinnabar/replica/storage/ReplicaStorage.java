@@ -26,8 +26,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The opened files of a replica, and what they say about its last run. */
-public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoints, Log log, RestartState restartState)
+/**
+ * The opened files of a replica, and what they say about its last run.
+ *
+ * @param hasDamagedFile whether a file is corrupt or missing; a directory that was rolled back as a whole has none
+ */
+public record ReplicaStorage(
+        DataDirectory directory,
+        CheckpointStore checkpoints,
+        Log log,
+        RestartState restartState,
+        boolean hasDamagedFile)
         implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
 
@@ -117,8 +126,7 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
             if (isForced(directory, identity)) {
                 discardDamagedCheckpointIfLogged(checkpoints, log);
             }
-            DamagedFileException damage = checkpoints.getDamage();
-            return new ReplicaStorage(directory, checkpoints, log.log(), examineFiles(directory, point, damage, log));
+            return examineFiles(directory, checkpoints, point, log);
         } catch (RuntimeException e) {
             directory.close();
             throw e;
@@ -156,10 +164,10 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
     public ReplicaStorage assumeRollback(DirectoryIdentity identity) {
         return isForced(directory, identity)
                 ? this
-                : new ReplicaStorage(directory, checkpoints, log, restartState.markAsCopy());
+                : new ReplicaStorage(directory, checkpoints, log, restartState.markAsCopy(), hasDamagedFile);
     }
 
-    /** Returns whether the directory was damaged when it was opened, and not merely empty. */
+    /** Returns whether the directory was damaged or rolled back when it was opened, and not merely empty. */
     public boolean hasFoundDamage() {
         return restartState.isDamaged() && directory.getCondition() != DataDirectory.Condition.EMPTY;
     }
@@ -185,11 +193,9 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
         }
     }
 
-    private static RestartState examineFiles(
-            DataDirectory directory,
-            LogPoint checkpoint,
-            @Nullable DamagedFileException checkpointDamage,
-            OpenedLog log) {
+    private static ReplicaStorage examineFiles(
+            DataDirectory directory, CheckpointStore checkpoints, LogPoint checkpoint, OpenedLog log) {
+        DamagedFileException checkpointDamage = checkpoints.getDamage();
         directory.examineLog(log, log.isDamaged() || checkpointDamage != null);
         directory.markRunning();
         List<String> damages = Stream.of(
@@ -204,21 +210,27 @@ public record ReplicaStorage(DataDirectory directory, CheckpointStore checkpoint
         if (condition != DataDirectory.Condition.EMPTY) {
             damages.forEach(damage -> LOGGER.warn("damaged data will be repaired from peers: {}", damage));
         }
+        String rollback = directory.getRollback();
+        if (rollback != null) {
+            LOGGER.warn("the replica votes only after it has caught up: {}", rollback);
+        }
         LOGGER.info(
                 "opened the data directory: condition={} checkpointIndex={} committedIndex={} lastIndex={}",
                 condition,
                 checkpoint.index(),
                 log.committedIndex(),
                 log.getLastIndex());
-        return new RestartState(
+        RestartState restartState = new RestartState(
                 directory.getMetadata(),
                 condition == DataDirectory.Condition.COPY,
-                !damages.isEmpty(),
+                !damages.isEmpty() || rollback != null,
                 log.committedIndex(),
                 log.committedTerm(),
                 log.committedLogTime(),
                 log.tail(),
                 log.gapEnd());
+        boolean hasDamagedFile = !damages.isEmpty() && condition != DataDirectory.Condition.EMPTY;
+        return new ReplicaStorage(directory, checkpoints, log.log(), restartState, hasDamagedFile);
     }
 
     @Override

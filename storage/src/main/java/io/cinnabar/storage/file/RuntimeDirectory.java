@@ -6,10 +6,12 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
@@ -22,14 +24,13 @@ public record RuntimeDirectory(Path path) {
     public static final RuntimeDirectory DEFAULT = new RuntimeDirectory(Path.of("/dev/shm"));
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RuntimeDirectory.class);
+    private static final String NAME_PREFIX = "cinnabar-";
     private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs");
 
     /** Implements {@link FileSystem#mapRuntimeMemory}. After a failure, the memory lasts only as long as the process. */
     MemorySegment mapFile(String dataDirectoryPath, String name, int byteCount) {
         try {
-            String realPath = Path.of(dataDirectoryPath).toRealPath().toString();
-            return mapFile(
-                    path.resolve("cinnabar-" + name + "-" + Integer.toHexString(realPath.hashCode())), byteCount);
+            return mapFile(path.resolve(NAME_PREFIX + name + formatNameSuffix(Path.of(dataDirectoryPath))), byteCount);
         } catch (IOException e) {
             LOGGER.warn(
                     "runtime-directory={} is unusable, so the next start has less evidence of whether its disk was restored: {}",
@@ -37,6 +38,22 @@ public record RuntimeDirectory(Path path) {
                     e.toString());
             return Arena.ofAuto().allocate(byteCount, Long.BYTES);
         }
+    }
+
+    /** Deletes the files of a replica that is not running, as a reboot does. */
+    public void deleteFiles(Path dataDirectory) {
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(path, NAME_PREFIX + "*" + formatNameSuffix(dataDirectory))) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String formatNameSuffix(Path dataDirectory) throws IOException {
+        return "-" + Integer.toHexString(dataDirectory.toRealPath().toString().hashCode());
     }
 
     private MemorySegment mapFile(Path file, int byteCount) throws IOException {

@@ -195,12 +195,17 @@ public final class DataDirectory implements AutoCloseable {
     public @Nullable String findOutdatedLog(long lastIndex) {
         long syncedIndex = metadata.getOpened().metadata().syncedEntry().index();
         return lastIndex >= syncedIndex
-                ? metadata.getRollback()
+                ? null
                 : "the log ends at index=%d, but file=%s was written when it held index=%d"
                         .formatted(
                                 lastIndex,
                                 fileSystem.getPath(metadata.getOpened().name()),
                                 syncedIndex);
+    }
+
+    /** Describes the proof, if any, that the directory lacks an entry or a generation that it had synced. */
+    public @Nullable String getRollback() {
+        return metadata.getRollback();
     }
 
     /** Durably replaces the metadata of a replica that is not running, without a claim about its log. */

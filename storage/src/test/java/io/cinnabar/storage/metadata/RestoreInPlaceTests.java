@@ -169,7 +169,7 @@ class RestoreInPlaceTests {
         for (int startCount = 0; startCount < 2; startCount++) {
             DataDirectory directory = startRun(disk).directory();
             assertThat(directory.getCondition()).isEqualTo(Condition.COPY);
-            assertThat(directory.findOutdatedLog(Long.MAX_VALUE)).contains("rolled back", expectedEvidence);
+            assertThat(directory.getRollback()).contains("rolled back", expectedEvidence);
             disk.restart();
         }
     }

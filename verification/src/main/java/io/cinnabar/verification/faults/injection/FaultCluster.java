@@ -122,6 +122,13 @@ public final class FaultCluster implements AutoCloseable {
                 getCopyDirectory(replicaId), processes.getReplica(replicaId).getDataDirectory());
     }
 
+    /** Kills the replica, and erases what a reboot of its machine would. */
+    public void rebootMachine(int replicaId) {
+        killReplicas(List.of(replicaId));
+        eventLog.accept("reboot " + replicaId);
+        processes.getReplica(replicaId).eraseRuntimeFiles();
+    }
+
     /** Heals the network, resumes and starts all replicas, and waits until all have caught up. */
     public void recoverAll() {
         eventLog.accept("heal");
