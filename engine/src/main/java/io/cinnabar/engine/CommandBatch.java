@@ -1,5 +1,6 @@
 package io.cinnabar.engine;
 
+import io.cinnabar.engine.event.CallerRuns;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
@@ -16,6 +17,7 @@ import java.util.function.ObjIntConsumer;
  * 16  u16  command count
  * 18  u16  {@link FormatVersion} minus 1
  * 20  envelopes
+ *     {@link CallerRuns}, from format version 7
  * </pre>
  *
  * In the log, the envelopes may be packed by {@link PayloadCodec}, so read them with {@link #forEachCommand}.
@@ -48,8 +50,9 @@ public final class CommandBatch {
     /** Passes each envelope of a valid payload, packed or not, to {@code consumer} as an array and an offset. */
     public static void forEachCommand(byte[] payload, ObjIntConsumer<byte[]> consumer) {
         byte[] batch = PayloadCodec.unpack(payload);
-        for (int offset = HEADER_BYTES; offset < batch.length; offset += Envelope.getLength(batch, offset)) {
+        for (int index = 0, offset = HEADER_BYTES; index < getCount(batch); index++) {
             consumer.accept(batch, offset);
+            offset += Envelope.getLength(batch, offset);
         }
     }
 
@@ -61,9 +64,7 @@ public final class CommandBatch {
         for (int index = 0; index < count; index++) {
             offset += Envelope.validate(payload, offset, payload.length, true);
         }
-        if (offset != payload.length) {
-            throw new MalformedMessageException("%d unexpected trailing bytes".formatted(payload.length - offset));
-        }
+        CallerRuns.decode(payload, offset, count);
     }
 
     /** Checks the payload's length and its format version. */
@@ -81,6 +82,8 @@ public final class CommandBatch {
     /** Merges runs of envelopes into payloads. Reusable; not thread-safe. */
     public static final class Builder {
         private final ByteWriter writer = new ByteWriter();
+        private final ByteWriter callerRuns = new ByteWriter();
+        private String callerName = "";
         private int count;
 
         public Builder() {
@@ -93,18 +96,28 @@ public final class CommandBatch {
 
         /** Returns the length that the payload would have now. */
         public int getLength() {
-            return writer.getLength();
+            return writer.getLength() + callerRuns.getLength();
         }
 
         public boolean canAdd(int length, int envelopeCount) {
-            return envelopeCount <= MAX_COUNT - count && length <= LogEntry.MAX_PAYLOAD_BYTES - writer.getLength();
+            return envelopeCount <= MAX_COUNT - count
+                    && length <= LogEntry.MAX_PAYLOAD_BYTES - getLength() - CallerRuns.MAX_RUN_BYTES;
         }
 
         /** Appends {@code envelopeCount} adjacent envelopes, and returns the index of the first in the batch. */
         public int add(byte[] array, int offset, int length, int envelopeCount) {
+            return add(array, offset, length, envelopeCount, "");
+        }
+
+        /** Is {@link #add(byte[], int, int, int)} for the commands of the token with {@code tokenName}. */
+        public int add(byte[] array, int offset, int length, int envelopeCount, String tokenName) {
             if (!canAdd(length, envelopeCount)) {
                 throw new IllegalStateException("length=%d and envelopeCount=%d do not fit after length=%d and count=%d"
                         .formatted(length, envelopeCount, writer.getLength(), count));
+            }
+            if (envelopeCount > 0 && !tokenName.equals(callerName)) {
+                callerName = tokenName;
+                CallerRuns.writeRun(callerRuns, count, tokenName);
             }
             writer.writeBytes(array, offset, length);
             count += envelopeCount;
@@ -113,11 +126,14 @@ public final class CommandBatch {
 
         /** Returns the payload, and empties this builder. */
         public byte[] build(long origin, long sequence) {
-            byte[] payload = writer.toByteArray();
+            byte[] payload = writer.writeBytes(callerRuns.getArray(), 0, callerRuns.getLength())
+                    .toByteArray();
             Bytes.putLong(payload, 0, origin);
             Bytes.putLong(payload, SEQUENCE_OFFSET, sequence);
             Bytes.putInt(payload, COUNT_OFFSET, FormatVersion.pack(count));
             writer.truncate(HEADER_BYTES);
+            callerRuns.truncate(0);
+            callerName = "";
             count = 0;
             return payload;
         }

@@ -1,6 +1,7 @@
 package io.cinnabar.engine;
 
 import io.cinnabar.engine.details.DetailsStore;
+import io.cinnabar.engine.event.EventStore;
 import io.cinnabar.engine.partition.ChainLoader;
 import io.cinnabar.engine.partition.ImageSpace;
 import io.cinnabar.engine.partition.MemoryUsage;
@@ -40,6 +41,7 @@ public final class Engine implements AutoCloseable {
     private volatile @Nullable DetailsStore details;
     private @Nullable PartitionInstaller installer;
     private @Nullable Dispatcher dispatcher;
+    private EventStore events = EventStore.NONE;
     private Runnable progressListener = () -> {};
     private int formatVersion = FormatVersion.CURRENT;
 
@@ -54,6 +56,11 @@ public final class Engine implements AutoCloseable {
         this.executors = executors;
     }
 
+    /** Sets where events go, before the engine is started. By default they are discarded. */
+    public void setEventStore(EventStore store) {
+        events = store;
+    }
+
     /** Reads {@code checkpoint} in the background until the engine is started with pending partitions. */
     public void preload(Checkpoint checkpoint, int taskCount) {
         chains.startPreloading(checkpoint, taskCount, executors.background());
@@ -62,7 +69,7 @@ public final class Engine implements AutoCloseable {
     /** Starts with an empty state at {@code point}. The caller closes {@code detailsStore}, after the engine. */
     public void start(LogPoint point, int stateFormatVersion, DetailsStore detailsStore) {
         PartitionInstaller installed = PartitionInstaller.createInstalled(state);
-        start(new Dispatcher.Origin(point, state, detailsStore, installed, (_, _) -> {}), stateFormatVersion);
+        start(new Dispatcher.Origin(point, state, detailsStore, events, installed, (_, _) -> {}), stateFormatVersion);
     }
 
     /**
@@ -78,7 +85,7 @@ public final class Engine implements AutoCloseable {
                 point.index(),
                 partition -> buildIndexes(partition, point.logTime()),
                 () -> executors.core().execute(this::reportInstalled));
-        start(new Dispatcher.Origin(point, state, detailsStore, pending, source), stateFormatVersion);
+        start(new Dispatcher.Origin(point, state, detailsStore, events, pending, source), stateFormatVersion);
         return pending;
     }
 

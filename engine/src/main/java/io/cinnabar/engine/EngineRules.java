@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
  * @param restoresImageReserve an exhausted image merges and reuses its free blocks, and admits retirements
  * @param convertsResults long-lived results of earlier versions get the retention that the result policy states
  * @param storesFingerprintExtensions a result is stored with all 64 bits of a fingerprint that has them
+ * @param recordsEvents changes emit events, and a state machine stores the caller's name
  */
 public record EngineRules(
         boolean hasPackedDeadlines,
@@ -18,7 +19,8 @@ public record EngineRules(
         boolean hasImageReserve,
         boolean restoresImageReserve,
         boolean convertsResults,
-        boolean storesFingerprintExtensions) {
+        boolean storesFingerprintExtensions,
+        boolean recordsEvents) {
     private static final EngineRules[] BY_VERSION = IntStream.rangeClosed(FormatVersion.V1, FormatVersion.CURRENT)
             .mapToObj(EngineRules::resolveRules)
             .toArray(EngineRules[]::new);
@@ -38,6 +40,7 @@ public record EngineRules(
                 /* hasImageReserve= */ version >= FormatVersion.V4,
                 /* restoresImageReserve= */ version >= FormatVersion.V5,
                 /* convertsResults= */ version >= FormatVersion.V5,
-                /* storesFingerprintExtensions= */ version >= FormatVersion.V7);
+                /* storesFingerprintExtensions= */ version >= FormatVersion.V7,
+                /* recordsEvents= */ version >= FormatVersion.V7);
     }
 }

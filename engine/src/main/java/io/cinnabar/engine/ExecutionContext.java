@@ -44,4 +44,16 @@ public interface ExecutionContext {
      * returns, so it must neither inspect nor move them.
      */
     void readDetails(long id, int length, ByteWriter result);
+
+    /** Returns the ASCII name of the command's token, or an empty array. The caller must not modify it. */
+    byte[] getCallerName();
+
+    /** Appends the bytes of {@code event} to the event stream. Only a command or a sweep may. */
+    void emitEvent(ByteWriter event);
+
+    /**
+     * Appends bytes that leave the state, but that earlier events refer to. A reader of those events finds them by
+     * {@code key}, which is not 0.
+     */
+    void emitAttachment(long key, ByteWriter content);
 }

@@ -1,5 +1,6 @@
 package io.cinnabar.engine;
 
+import io.cinnabar.engine.event.CallerRuns;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
@@ -23,6 +24,7 @@ import io.cinnabar.storage.LogEntry;
  *     varint  deadline minus the previous one, in zigzag form; otherwise the previous one
  *     varint  length of the body
  *     body
+ *     after the last command, the callers of the batch, unchanged
  * </pre>
  *
  * An instance is reusable and not thread-safe.
@@ -55,11 +57,12 @@ public final class PayloadCodec {
         deadline = 0;
         writer.truncate(0);
         writer.writeBytes(batch, 0, CommandBatch.HEADER_BYTES).writeInt(-batch.length);
-        for (int offset = CommandBatch.HEADER_BYTES;
-                offset < batch.length;
-                offset += Envelope.getLength(batch, offset)) {
+        int offset = CommandBatch.HEADER_BYTES;
+        for (int index = CommandBatch.getCount(batch); index > 0; index--) {
             packCommand(batch, offset);
+            offset += Envelope.getLength(batch, offset);
         }
+        writer.writeBytes(batch, offset, batch.length - offset);
         return writer.getLength() < batch.length ? writer.toByteArray() : batch;
     }
 
@@ -79,11 +82,13 @@ public final class PayloadCodec {
         ByteReader reader = createReader(payload);
         PayloadCodec codec = new PayloadCodec(new ByteWriter(getUnpackedLength(payload)));
         codec.writer.writeBytes(payload, 0, CommandBatch.HEADER_BYTES);
-        while (reader.getRemaining() > 0) {
+        for (int index = CommandBatch.getCount(payload); index > 0; index--) {
             int bodyLength = codec.unpackHeader(reader);
             codec.writer.writeBytes(payload, reader.skip(bodyLength), bodyLength);
         }
-        return codec.writer.finish();
+        return codec.writer
+                .writeBytes(payload, reader.getOffset(), reader.getRemaining())
+                .finish();
     }
 
     /** Is {@link CommandBatch#validate} for a payload of either form. It copies no bodies. */
@@ -102,7 +107,8 @@ public final class PayloadCodec {
             reader.skip(codec.unpackHeader(reader));
             length += Envelope.validate(codec.writer.getArray(), 0, expectedLength - length, true);
         }
-        reader.requireEnd();
+        CallerRuns.decode(payload, reader.getOffset(), CommandBatch.getCount(payload));
+        length += reader.getRemaining();
         if (length != expectedLength) {
             throw new MalformedMessageException("unpacked length=%d, expected %d".formatted(length, expectedLength));
         }

@@ -3,6 +3,7 @@ package io.cinnabar.engine;
 import io.cinnabar.engine.details.DetailsAccess;
 import io.cinnabar.engine.details.DetailsStore;
 import io.cinnabar.engine.details.MemoryDetailsStore;
+import io.cinnabar.engine.event.EventAccess;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.RequestExecutor;
@@ -42,10 +43,14 @@ public final class SynchronousEngine implements AutoCloseable {
     }
 
     public SynchronousEngine(StateMachine stateMachine, DetailsStore details) {
+        this(stateMachine, details, EventAccess.NONE);
+    }
+
+    public SynchronousEngine(StateMachine stateMachine, DetailsStore details, EventAccess events) {
         this.details = details;
         this.stateMachine = stateMachine;
         this.scans = new SnapshotScans(() -> stateMachine, this::openSnapshot, scanTasks::add, scanTasks::add);
-        this.executor = new RequestExecutor(state, stateMachine, new DirectDetailsAccess(details));
+        this.executor = new RequestExecutor(state, stateMachine, new DirectDetailsAccess(details), events);
     }
 
     /** Returns the partitions, for a caller that loads or inspects them. */

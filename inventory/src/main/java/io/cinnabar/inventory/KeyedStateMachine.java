@@ -74,6 +74,21 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         public void readDetails(long id, int length, ByteWriter result) {
             outer.readDetails(id, length, result);
         }
+
+        @Override
+        public byte[] getCallerName() {
+            return outer.getCallerName();
+        }
+
+        @Override
+        public void emitEvent(ByteWriter event) {
+            outer.emitEvent(event);
+        }
+
+        @Override
+        public void emitAttachment(long key, ByteWriter content) {
+            outer.emitAttachment(key, content);
+        }
     }
 
     private final ReceiptDescriber describer = new ReceiptDescriber();

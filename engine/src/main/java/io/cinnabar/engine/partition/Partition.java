@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  *
  * <pre>
  * header  i32 offset of the table, i32 its capacity in rows, i32 segment count, i32 root of the shared segment,
- *         i64 sum of the hashes of the details that commands have stored
+ *         i64 sum of the hashes of the details that commands have stored, 8 bytes of the {@link NameTable}
  * row     i64 key, i32 root, 4 bytes of padding
  * </pre>
  */

@@ -2,8 +2,10 @@ package io.cinnabar.engine.partition;
 
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.details.DetailsAccess;
+import io.cinnabar.engine.event.EventAccess;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.events.EventBlock;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ final class RequestContext implements ExecutionContext {
 
     private final State state;
     private final DetailsAccess details;
+    private final EventAccess events;
     private final @Nullable Segment[] segments = new Segment[Envelope.MAX_KEY_COUNT];
     private final Segment sharedSegment;
     private final Segment otherSharedSegment;
@@ -31,9 +34,10 @@ final class RequestContext implements ExecutionContext {
     private boolean isRead;
     private boolean canStoreDetails;
 
-    RequestContext(State state, DetailsAccess details) {
+    RequestContext(State state, DetailsAccess details, EventAccess events) {
         this.state = state;
         this.details = details;
+        this.events = events;
         sharedSegment = state.createView();
         otherSharedSegment = state.createView();
     }
@@ -123,5 +127,23 @@ final class RequestContext implements ExecutionContext {
             throw new IllegalStateException("only a read can access the details with id=%d".formatted(id));
         }
         details.read(id, length, result);
+    }
+
+    @Override
+    public byte[] getCallerName() {
+        return events.getCallerName();
+    }
+
+    @Override
+    public void emitEvent(ByteWriter event) {
+        emitAttachment(EventBlock.NO_KEY, event);
+    }
+
+    @Override
+    public void emitAttachment(long key, ByteWriter content) {
+        if (isRead) {
+            throw new IllegalStateException("a read cannot emit an event of length=" + content.getLength());
+        }
+        events.addEvent(key, content);
     }
 }

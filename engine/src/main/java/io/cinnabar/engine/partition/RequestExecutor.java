@@ -3,6 +3,7 @@ package io.cinnabar.engine.partition;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsAccess;
+import io.cinnabar.engine.event.EventAccess;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
@@ -16,10 +17,10 @@ public final class RequestExecutor {
     private final RequestContext context;
     private final RequestGroup group;
 
-    public RequestExecutor(State state, StateMachine stateMachine, DetailsAccess details) {
+    public RequestExecutor(State state, StateMachine stateMachine, DetailsAccess details, EventAccess events) {
         this.state = state;
         this.stateMachine = stateMachine;
-        context = new RequestContext(state, details);
+        context = new RequestContext(state, details, events);
         group = new RequestGroup(state);
     }
 

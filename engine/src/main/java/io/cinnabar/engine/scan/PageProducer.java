@@ -2,6 +2,7 @@ package io.cinnabar.engine.scan;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsAccess;
+import io.cinnabar.engine.event.EventAccess;
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.RequestExecutor;
@@ -46,7 +47,7 @@ final class PageProducer implements AutoCloseable {
         this.snapshot = snapshot;
         this.logTime = logTime;
         this.envelope = envelope;
-        executor = new RequestExecutor(State.createAliased(scratch), stateMachine, NO_DETAILS);
+        executor = new RequestExecutor(State.createAliased(scratch), stateMachine, NO_DETAILS, EventAccess.NONE);
     }
 
     Snapshot getSnapshot() {

@@ -5,10 +5,12 @@ import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.SweepEntry;
+import io.cinnabar.engine.event.CallerRuns;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.SegmentScan;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.storage.LogPoint;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -36,6 +38,9 @@ final class Batch {
 
     /** What all batches of reads share. {@code classifier} is confined to core. */
     record ReadEnvironment(StateMachine classifier, EngineSettings settings, AtomicLong undeliveredBytes) {}
+
+    /** A read that the event store answers, and its index in the batch. */
+    record DeferredRead(int index, EventRead read) {}
 
     /** In place of an envelope's offset: the operation has no request to execute. */
     static final int NO_ENVELOPE = -1;
@@ -72,6 +77,8 @@ final class Batch {
     private long[] words;
     private int accessCount;
     private int envelopeBytes;
+    private CallerRuns callers = CallerRuns.NONE;
+    private @Nullable DeferredRead eventRead;
 
     // Set by the BatchTable.
     int slot;
@@ -106,6 +113,7 @@ final class Batch {
         BatchOutput output = new BatchOutput(CommandBatch.getCount(payload), settings.workerCount(), keepsResults);
         Batch batch = new Batch(Kind.COMMANDS, payload, point, CommandBatch.getFormatVersion(payload), output, null);
         batch.addRequests(CommandBatch.HEADER_BYTES, null);
+        batch.callers = CallerRuns.decode(payload, CommandBatch.HEADER_BYTES + batch.envelopeBytes, batch.count);
         return batch;
     }
 
@@ -136,6 +144,15 @@ final class Batch {
     /** Returns what this batch counts for in the window. */
     long getByteCount() {
         return envelopeBytes + (long) count * OPERATION_BYTES;
+    }
+
+    CallerRuns getCallers() {
+        return callers;
+    }
+
+    @Nullable
+    DeferredRead getEventRead() {
+        return eventRead;
     }
 
     ResultBudget getBudget() {
@@ -232,14 +249,18 @@ final class Batch {
         }
     }
 
-    /** With a {@code classifier}, the requests are reads. Only their first scan is executed, which bounds their work. */
+    /** With a {@code classifier}, the requests are reads. Only their first scan and their first read of events are executed, which bounds their work. */
     private void addRequests(int firstOffset, @Nullable StateMachine classifier) {
         int offset = firstOffset;
         boolean hasScan = false;
         for (int index = 0; index < count; index++) {
             int operation = accessCount;
             long firstKey = Envelope.getSegmentKey(array, offset, 0);
-            boolean isScan = classifier != null && classifier.isScan(array, offset);
+            boolean isEventRead = classifier != null && firstKey == EventRead.SEGMENT_KEY;
+            if (isEventRead && eventRead == null) {
+                eventRead = new DeferredRead(index, EventRead.decodeEnvelope(array, offset));
+            }
+            boolean isScan = classifier != null && !isEventRead && classifier.isScan(array, offset);
             addAccess(Partition.getNumber(firstKey));
             if (!isScan) {
                 for (int keyIndex = 1; keyIndex < Envelope.getKeyCount(array, offset); keyIndex++) {
@@ -251,7 +272,7 @@ final class Batch {
                     addAccess(partition);
                 }
             }
-            endOperation(operation, index, isScan && hasScan ? NO_ENVELOPE : offset);
+            endOperation(operation, index, isEventRead || (isScan && hasScan) ? NO_ENVELOPE : offset);
             hasScan |= isScan;
             offset += Envelope.getLength(array, offset);
         }

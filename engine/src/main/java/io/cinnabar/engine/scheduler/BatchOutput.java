@@ -1,15 +1,19 @@
 package io.cinnabar.engine.scheduler;
 
 import io.cinnabar.engine.BatchResults;
+import io.cinnabar.engine.event.CallerRuns;
+import io.cinnabar.engine.event.EntryEvents;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The results and the details notes of one batch. Each worker has a {@link WorkerOutput} of its own, so workers write to
+ * The results, events and details notes of one batch. Each worker has a {@link WorkerOutput} of its own, so workers write to
  * no common cache line. The first reader puts them in order.
  */
 final class BatchOutput implements BatchResults {
@@ -19,6 +23,7 @@ final class BatchOutput implements BatchResults {
     }
 
     private static final int EXPECTED_RESULT_BYTES = 32;
+    private static final int EXPECTED_EVENT_BYTES = 56;
     private static final int RESULT_HEADER_BYTES = 2 * Integer.BYTES;
     private static final int OPERATION_SHIFT = 40;
     private static final long SKIPPED = 0;
@@ -41,10 +46,28 @@ final class BatchOutput implements BatchResults {
     WorkerOutput getWorkerOutput(int worker) {
         WorkerOutput output = outputs[worker];
         if (output == null) {
-            output = new WorkerOutput(keepsResults ? (count / outputs.length + 4) * EXPECTED_RESULT_BYTES : 0);
+            int expectedCount = count / outputs.length + 4;
+            output = new WorkerOutput(
+                    keepsResults ? expectedCount * EXPECTED_RESULT_BYTES : 0, expectedCount * EXPECTED_EVENT_BYTES);
             outputs[worker] = output;
         }
         return output;
+    }
+
+    /** Adds the result of an operation that no worker has executed, once the batch is complete. */
+    void addResult(int operation, byte[] result) {
+        getWorkerOutput(0).results.writeInt(operation).writeSizedBytes(result);
+    }
+
+    /** Returns the events of a complete batch. They do not retain its commands or results. */
+    EntryEvents collectEvents(CallerRuns callers) {
+        List<ByteWriter> buffers = new ArrayList<>();
+        for (WorkerOutput output : outputs) {
+            if (output != null && output.events != null) {
+                buffers.add(output.events);
+            }
+        }
+        return buffers.isEmpty() ? EntryEvents.NONE : new EntryEvents(buffers, count, callers);
     }
 
     /** Returns the memory of the details notes, which is 0 if there are none. */

@@ -8,6 +8,7 @@ import io.cinnabar.engine.HotSegment;
 import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsStore;
+import io.cinnabar.engine.event.EventStore;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.partition.State;
@@ -28,7 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class Dispatcher {
     /** What an engine starts from. */
     public record Origin(
-            LogPoint point, State state, DetailsStore details, PartitionInstaller installer, PartitionSource source) {}
+            LogPoint point,
+            State state,
+            DetailsStore details,
+            EventStore events,
+            PartitionInstaller installer,
+            PartitionSource source) {}
 
     /** An entry that is not yet behind the applied point. */
     private static final class UnappliedEntry {
@@ -60,12 +66,13 @@ public final class Dispatcher {
     private final Runnable progressListener;
     private final Scheduler scheduler;
     private final DetailsPipeline details;
+    private final EventPipeline events;
     private final SnapshotScans scans;
     private final KeySampler sampler = new KeySampler();
     private final byte[] demands = new byte[Partition.COUNT];
     private final ArrayDeque<UnappliedEntry> unappliedEntries = new ArrayDeque<>();
 
-    /** The snapshots whose images are all captured, and that wait for the details store. */
+    /** The snapshots whose images are all captured, and that wait for the stores of details and events. */
     private final ArrayDeque<Snapshot> capturedSnapshots = new ArrayDeque<>();
 
     private LogPoint dispatchedPoint;
@@ -102,6 +109,8 @@ public final class Dispatcher {
                 2L * settings.maxReadResultBytes(),
                 settings.windowBytes(),
                 this::reportProgress);
+        events = new EventPipeline(origin.events(), state);
+        origin.events().startAt(origin.point(), this::reportProgress);
         scans = new SnapshotScans(
                 stateMachines,
                 () -> state.isClosed() || installer.getPendingCount() > 0 ? null : openSnapshot(FormatVersion.CURRENT),
@@ -129,7 +138,8 @@ public final class Dispatcher {
 
     public boolean hasEntryCapacity() {
         return entryBytes < maxWindowBytes
-                && entryBytes + details.getBacklogBytes() < settings.loadingWindowBytes()
+                && entryBytes + details.getBacklogBytes() + events.getPendingBytes() < settings.loadingWindowBytes()
+                && events.getStore().hasCapacity()
                 && details.getBacklogBytes() < MAX_BACKLOG_WINDOWS * maxWindowBytes
                 && unappliedEntries.size() < settings.maxBatchCount() / 2;
     }
@@ -149,8 +159,10 @@ public final class Dispatcher {
     /** Passes an entry that has no operations. */
     public void skipEntry(LogPoint point) {
         dispatchedPoint = point;
+        events.addEntry(point);
         if (unappliedEntries.isEmpty()) {
             appliedPoint = point;
+            events.advance(point.index());
         } else {
             unappliedEntries.getLast().point = point;
         }
@@ -161,13 +173,14 @@ public final class Dispatcher {
         DetailsPipeline.Pin pin = details.pin(dispatchedPoint);
         readBytes += batch.getByteCount();
         readBatchCount++;
-        batch.completionCallback = () -> details.fillReads(batch, () -> {
+        Runnable delivery = () -> {
             readBytes -= batch.getByteCount();
             readBatchCount--;
             batch.getBudget().refund();
             pin.release();
             callback.accept(batch.output);
-        });
+        };
+        batch.completionCallback = () -> events.fillRead(batch, () -> details.fillReads(batch, delivery));
         submit(batch);
     }
 
@@ -204,7 +217,8 @@ public final class Dispatcher {
 
     private boolean tryMarkCaptured(Snapshot snapshot) {
         long index = snapshot.getPoint().index();
-        boolean isReady = index <= appliedPoint.index() && details.hasStored(index);
+        boolean isReady =
+                index <= appliedPoint.index() && events.getStore().requestDurability(index) && details.hasStored(index);
         if (isReady) {
             snapshot.markCaptured();
         }
@@ -219,11 +233,13 @@ public final class Dispatcher {
         dispatchedPoint = batch.point;
         UnappliedEntry entry = new UnappliedEntry(batch.point);
         unappliedEntries.add(entry);
+        EventPipeline.PendingEntry pendingEvents = events.addEntry(batch.point);
         entryBytes += batch.getByteCount();
         batch.completionCallback = () -> {
             entryBytes -= batch.getByteCount();
             entry.isComplete = true;
             entry.batchWithNotes = details.addToBacklog(batch) ? batch : null;
+            events.completeEntry(pendingEvents, batch);
             advanceAppliedPoint();
             if (callback != null) {
                 callback.accept(batch.output);
@@ -241,6 +257,7 @@ public final class Dispatcher {
             }
         }
         details.advance(appliedPoint.index(), appliedPoint.position());
+        events.advance(appliedPoint.index());
     }
 
     private void submit(Batch batch) {

@@ -2,6 +2,8 @@ package io.cinnabar.engine.scheduler;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsAccess;
+import io.cinnabar.engine.event.EntryEvents;
+import io.cinnabar.engine.event.EventAccess;
 import io.cinnabar.engine.partition.RequestExecutor;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.State;
@@ -13,8 +15,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Executes operations for one worker, and records their results and what they do with details. */
-final class OperationRunner implements DetailsAccess {
+/** Executes operations for one worker, and records their results, events and what they do with details. */
+final class OperationRunner implements DetailsAccess, EventAccess {
     static final int MAX_PREFETCH_COUNT = RequestGroup.MAX_COUNT / 2;
 
     /** Workers report the size of read results in such units, so each exceeds the limit by at most one. */
@@ -41,7 +43,7 @@ final class OperationRunner implements DetailsAccess {
         completionHandler = environment.completionHandler();
         stateMachine = environment.stateMachines().get();
         scans = environment.scans();
-        executor = new RequestExecutor(state, stateMachine, this);
+        executor = new RequestExecutor(state, stateMachine, this, this);
     }
 
     /** Adds an operation whose partitions the worker owns to the next {@link #prefetch}. */
@@ -103,6 +105,16 @@ final class OperationRunner implements DetailsAccess {
             throw new IllegalArgumentException("details with id=%d must go to the read's own result".formatted(id));
         }
         addNote(NoteKind.READ, id, length, result.reserve(length));
+    }
+
+    @Override
+    public byte[] getCallerName() {
+        return Objects.requireNonNull(currentBatch).getCallers().getName(currentIndex);
+    }
+
+    @Override
+    public void addEvent(long key, ByteWriter content) {
+        EntryEvents.writeItem(getOutput().getEventBuffer(), currentIndex, key, content);
     }
 
     private void executeCommand(Batch batch, int operation) {

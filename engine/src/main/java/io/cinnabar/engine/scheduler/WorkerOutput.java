@@ -2,6 +2,7 @@ package io.cinnabar.engine.scheduler;
 
 import io.cinnabar.protocol.ByteWriter;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** What one worker has produced for one batch. Others read it once the batch is complete. */
 final class WorkerOutput {
@@ -25,11 +26,25 @@ final class WorkerOutput {
     /** Has {@code [i32 operation][i32 length][bytes]} for each result. */
     final ByteWriter results;
 
+    private final int eventCapacity;
+
+    /** Null until the first event. */
+    @Nullable
+    ByteWriter events;
+
     private long[] notes = NO_NOTES;
     private int noteCount;
 
-    WorkerOutput(int resultCapacity) {
+    WorkerOutput(int resultCapacity, int eventCapacity) {
         results = new ByteWriter(resultCapacity);
+        this.eventCapacity = eventCapacity;
+    }
+
+    ByteWriter getEventBuffer() {
+        if (events == null) {
+            events = new ByteWriter(eventCapacity);
+        }
+        return events;
     }
 
     void addNote(NoteKind kind, int operation, long id, int length, long argument) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.details.DetailsAccess;
+import io.cinnabar.engine.event.EventAccess;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
@@ -23,7 +24,7 @@ final class RequestContextTests {
 
     private final State state = new State();
     private final List<String> detailsCalls = new ArrayList<>();
-    private final RequestContext context = new RequestContext(state, new RecordingDetails());
+    private final RequestContext context = new RequestContext(state, new RecordingDetails(), EventAccess.NONE);
 
     @AfterEach
     void closeState() {

@@ -1,0 +1,43 @@
+package io.cinnabar.engine.event;
+
+import io.cinnabar.protocol.events.EventRead;
+import io.cinnabar.storage.LogPoint;
+import java.util.function.Consumer;
+
+/** Keeps the events of the applied entries. It outlasts an engine. Confined to core, and never blocks. */
+public interface EventStore {
+    /** Keeps nothing, and never answers a read. */
+    EventStore NONE = new EventStore() {};
+
+    /**
+     * Reports that an engine starts at {@code point}, which may be before or after the last appended entry.
+     *
+     * @param progressListener runs, in a core task of its own, when capacity or durability may have changed
+     */
+    default void startAt(LogPoint point, Runnable progressListener) {}
+
+    /** Receives every entry in turn, once it and all before it are applied. */
+    default void appendEntry(LogPoint point, EntryEvents events) {}
+
+    /** Returns whether the engine may take further entries. */
+    default boolean hasCapacity() {
+        return true;
+    }
+
+    /**
+     * Returns whether the appended events up to {@code index} are durable, and otherwise starts to make them so. No
+     * snapshot is ready before that, because a state that is stored or transferred cannot emit them again.
+     */
+    default boolean requestDurability(long index) {
+        return true;
+    }
+
+    /**
+     * Passes the encoded result of {@code read} to {@code callback}, on core. An empty one makes the client repeat it.
+     *
+     * @param point includes every command that was acknowledged before the read arrived; it may not be appended yet
+     */
+    default void readEvents(EventRead read, LogPoint point, Consumer<byte[]> callback) {
+        callback.accept(new byte[0]);
+    }
+}
