@@ -1,119 +1,153 @@
 package io.cinnabar.consensus;
 
+import static io.cinnabar.consensus.LogClock.STEP_THRESHOLD_MILLIS;
+import static io.cinnabar.consensus.LogTimeBound.UNBOUNDED;
+
+import io.cinnabar.consensus.RaftMessage.ClockResponse;
 import java.util.Arrays;
 
 /**
- * The leader's wait for fresh wall-clock readings when log time may lack a suspension or an outage. The first majority to
- * answer may contain a wrong clock, so the wait continues, with a timeout, while a majority could still be ahead.
+ * Decides whether a leader's log time includes every outage and suspension. That takes an upper bound on the correct
+ * time: the highest of a majority of wall clocks that agree, or a running process's {@link LogTimeBound}.
+ * Without one, no timeout ends the check.
  */
 final class ClockCheck {
-    /** Jumps that step nothing start this many checks at once, and then one per interval. */
-    private static final int MAX_BURST_COUNT = 4;
+    static final long NOT_ESTABLISHED = -1;
 
-    private static final long RATE_LIMIT_INTERVAL_MILLIS = 10_000;
+    /** The most by which the upper bound may exceed an established log time. */
+    static final long TOLERANCE_MILLIS = 10_000;
 
     /** A connected replica answers a new leader only after up to two metadata writes, which a slow disk delays. */
-    private static final long CONNECTED_TIMEOUT_MILLIS = 5_000;
-
-    private static final long NEVER = Long.MAX_VALUE;
+    static final long RESPONSE_TIMEOUT_MILLIS = 5_000;
 
     private final RaftContext context;
-    /** When each replica last answered, by id - 1. */
-    private final long[] responseMillis;
+    private final LogTimeBound bound;
+    private final long minPlausibleReading;
+    private final long startMillis;
 
-    /** The first round whose readings are fresh, or 0 if no check is pending. */
-    private long firstRound;
+    /** By id - 1, the most that each wall clock exceeds {@link LogTimeBound#getMaxElapsedMillis}, so no reading ages. */
+    private final long[] wallOffsets;
 
-    private long startMillis;
-    private long quorumMillis;
+    private final boolean[] isProvenWrong;
+    private final long[] answeredRequestMillis;
 
-    /** When a deciding reading of a connected replica was last missing. */
-    private long undecidedMillis;
+    /** The lowest bound of a peer's process, as such an offset. */
+    private long peerBoundOffset = UNBOUNDED;
 
-    /** When the whole burst is available again. */
-    private long refillMillis;
+    /** The highest log time that the monotonic clock of such a process has reached. */
+    private long peerMinLogTime;
 
-    ClockCheck(RaftContext context) {
+    private long nextRequestMillis;
+    private long unboundedMillis;
+    private boolean isUnsynchronized;
+
+    /** @param minPlausibleReading a lower reading proves its clock wrong */
+    ClockCheck(RaftContext context, long minPlausibleReading) {
         this.context = context;
-        responseMillis = new long[context.replicaCount];
-        Arrays.fill(responseMillis, context.getNowMillis());
+        this.minPlausibleReading = minPlausibleReading;
+        bound = context.timeBound;
+        startMillis = context.getNowMillis();
+        unboundedMillis = startMillis;
+        nextRequestMillis = bound.getMaxElapsedMillis();
+        wallOffsets = new long[context.replicaCount];
+        isProvenWrong = new boolean[context.replicaCount];
+        answeredRequestMillis = new long[context.replicaCount];
+        Arrays.fill(wallOffsets, UNBOUNDED);
+        Arrays.fill(answeredRequestMillis, nextRequestMillis);
     }
 
-    void recordResponse(int replicaId) {
-        responseMillis[replicaId - 1] = context.getNowMillis();
+    boolean isImplausible(long reading) {
+        return reading != 0 && reading < minPlausibleReading;
     }
 
-    boolean isSilent(int replicaId) {
-        return replicaId != context.replicaId
-                && context.getNowMillis() - responseMillis[replicaId - 1] >= CONNECTED_TIMEOUT_MILLIS;
+    /** @param maxReading the most that the replica's wall clock shows now */
+    void observeWallClock(int replicaId, long maxReading) {
+        wallOffsets[replicaId - 1] = maxReading - bound.getMaxElapsedMillis();
+        isProvenWrong[replicaId - 1] = isImplausible(maxReading);
     }
 
-    /** Starts or restarts the check, unless the rate limit applies: a clock that keeps jumping must not delay commands. */
-    void startCheck(long nextRound) {
-        long nowMillis = context.getNowMillis();
-        if (context.replicaCount > 1
-                && refillMillis - nowMillis <= (MAX_BURST_COUNT - 1) * RATE_LIMIT_INTERVAL_MILLIS) {
-            refillMillis = Math.max(refillMillis, nowMillis) + RATE_LIMIT_INTERVAL_MILLIS;
-            restartCheck(nextRound);
+    void handleResponse(int from, ClockResponse response) {
+        if (response.requestMillis() < answeredRequestMillis[from - 1]) {
+            return;
+        }
+        answeredRequestMillis[from - 1] = response.requestMillis();
+        observeWallClock(from, response.wallMillis() + bound.getMaxElapsedMillis() - response.requestMillis());
+        if (response.maxLogTime() != UNBOUNDED) {
+            long maxLogTime = Math.max(response.maxLogTime(), response.minLogTime());
+            peerBoundOffset = Math.min(peerBoundOffset, maxLogTime - response.requestMillis());
+            peerMinLogTime = Math.max(peerMinLogTime, response.minLogTime());
         }
     }
 
-    /** Discards the readings so far, whatever the rate limit. */
-    void restartCheck(long nextRound) {
-        firstRound = nextRound;
-        startMillis = context.getNowMillis();
-        quorumMillis = NEVER;
-    }
-
-    void resetRateLimit() {
-        refillMillis = 0;
-    }
-
-    boolean isPending() {
-        return firstRound != 0;
-    }
-
-    /** Ends the check if it is decided or has timed out. Both arrays are by id - 1, and describe the last readings. */
-    void countReadings(long[] readingRounds, boolean[] isAhead) {
-        RaftSettings settings = context.settings;
-        int freshCount = 0;
-        int aheadCount = 0;
-        int connectedAheadCount = 0;
-        int expectedCount = 0;
-        int connectedCount = 0;
-        for (int offset = 0; offset < readingRounds.length; offset++) {
-            boolean isConnected = offset + 1 == context.replicaId || context.isKnownConnected(offset + 1);
-            if (readingRounds[offset] >= firstRound) {
-                freshCount++;
-                aheadCount += isAhead[offset] ? 1 : 0;
-                connectedAheadCount += isAhead[offset] && isConnected ? 1 : 0;
-            } else if (startMillis - responseMillis[offset] < settings.electionTimeoutMillis()) {
-                expectedCount++;
-                connectedCount += isConnected ? 1 : 0;
+    void requestReadings() {
+        if (bound.getMaxElapsedMillis() >= nextRequestMillis) {
+            nextRequestMillis = bound.getMaxElapsedMillis() + context.settings.getRetryMillis();
+            for (int peerId : context.peerIds) {
+                bound.sendRequest(peerId);
             }
         }
-        if (freshCount < context.quorumSize) {
-            return;
+    }
+
+    /** Returns whether log time has lacked a bound for so long that requests should be refused instead of delayed. */
+    boolean isUnsynchronized() {
+        return isUnsynchronized;
+    }
+
+    /** Returns the established log time, which is at least {@code logTime}, or {@link #NOT_ESTABLISHED}. */
+    long findEstablishedTime(long logTime) {
+        observeWallClock(context.replicaId, context.getWallMillis());
+        long wallBound = computeWallBound();
+        if (wallBound <= logTime + STEP_THRESHOLD_MILLIS) {
+            return logTime;
         }
+        long maxTime = Math.min(
+                hasMajorityNear(wallBound) ? wallBound : UNBOUNDED,
+                Math.min(bound.getMaxLogTime(), bound.extrapolateOffset(peerBoundOffset)));
+        long minTime = Math.max(logTime, Math.min(peerMinLogTime, Math.min(maxTime, wallBound)));
         long nowMillis = context.getNowMillis();
-        quorumMillis = Math.min(quorumMillis, nowMillis);
-        boolean isMajorityAhead = aheadCount >= context.quorumSize;
-        if (!isMajorityAhead
-                && aheadCount + connectedCount >= context.quorumSize
-                && nowMillis - startMillis < CONNECTED_TIMEOUT_MILLIS) {
-            undecidedMillis = nowMillis;
-            return;
+        if (maxTime > minTime + TOLERANCE_MILLIS) {
+            unboundedMillis = nowMillis;
+            isUnsynchronized = nowMillis - startMillis >= context.settings.electionTimeoutMillis()
+                    && !mayMajorityBeAhead(logTime, /* countsMissing= */ false);
+            return NOT_ESTABLISHED;
         }
-        // A majority that is ahead steps log time in the next round, unless one of its replicas has stopped.
-        long confirmationTimeoutMillis = connectedAheadCount >= context.quorumSize
-                ? Math.max(CONNECTED_TIMEOUT_MILLIS, settings.electionTimeoutMillis())
-                : settings.electionTimeoutMillis();
-        long deadlineMillis = (quorumMillis - startMillis)
-                + (isMajorityAhead
-                        ? Math.max(quorumMillis, undecidedMillis) + confirmationTimeoutMillis
-                        : quorumMillis + settings.graceMillis());
-        if (aheadCount + expectedCount < context.quorumSize || nowMillis >= deadlineMillis) {
-            firstRound = 0;
+        // The bound suffices, but a step is more exact, and exposes a process whose clocks both stopped.
+        boolean isStepLikely =
+                maxTime > minTime + STEP_THRESHOLD_MILLIS || mayMajorityBeAhead(minTime, /* countsMissing= */ false);
+        long timeoutMillis = isStepLikely ? RESPONSE_TIMEOUT_MILLIS : context.settings.graceMillis();
+        boolean isAwaitingStep =
+                mayMajorityBeAhead(minTime, /* countsMissing= */ true) && nowMillis - unboundedMillis < timeoutMillis;
+        return isAwaitingStep ? NOT_ESTABLISHED : minTime;
+    }
+
+    /** A majority includes a correct clock. The lowest readings form it, so those that are proven wrong count. */
+    private long computeWallBound() {
+        return bound.extrapolateOffset(context.getQuorumValue(wallOffsets.clone()));
+    }
+
+    private boolean hasMajorityNear(long time) {
+        int clockCount = 0;
+        for (int offset = 0; offset < wallOffsets.length; offset++) {
+            if (isProvenWrong[offset]
+                    || Math.abs(bound.extrapolateOffset(wallOffsets[offset]) - time) <= TOLERANCE_MILLIS) {
+                clockCount++;
+            }
         }
+        return clockCount >= context.quorumSize;
+    }
+
+    /** Counts connected replicas only. Each clock that is proven wrong lowers the number that a step needs. */
+    private boolean mayMajorityBeAhead(long logTime, boolean countsMissing) {
+        int clockCount = 0;
+        for (int offset = 0; offset < wallOffsets.length; offset++) {
+            long reading = bound.extrapolateOffset(wallOffsets[offset]);
+            boolean isAhead = reading == UNBOUNDED
+                    ? countsMissing
+                    : reading > logTime + STEP_THRESHOLD_MILLIS || isProvenWrong[offset];
+            if (isAhead && (offset + 1 == context.replicaId || context.isKnownConnected(offset + 1))) {
+                clockCount++;
+            }
+        }
+        return clockCount >= context.quorumSize;
     }
 }

@@ -1,9 +1,11 @@
 package io.cinnabar.consensus;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
- * Measures how far a majority of wall clocks drifts from the leader's monotonic clock, which a time daemon slews by up to
+ * Measures how far the running wall clocks drift from the leader's monotonic clock, which a time daemon slews by up to
  * 10%. A reading was taken between the start of the round that it answers and its arrival, which bounds the offset of the
  * two clocks. Only an offset that leaves those bounds is drift, so a changing network delay is none.
  */
@@ -40,16 +42,17 @@ final class ClockDrift {
     }
 
     /**
-     * Returns the median drift if a window ends now, and otherwise 0. The leader and silent peers count as not drifting.
+     * Returns the drift that log time must follow if a window ends now, and otherwise 0.
      *
      * @param nextRound a round that has not started yet
+     * @param isNearLogTime tests the wall clock of a replica id
      */
-    long collectDriftMillis(long nextRound) {
+    long collectDriftMillis(long nextRound, IntPredicate isNearLogTime) {
         long nowMillis = getMonotonicMillis();
         long driftMillis = 0;
         if (firstRound == Long.MAX_VALUE || nowMillis >= windowEndMillis) {
-            driftMillis = context.getQuorumValue(
-                    Arrays.stream(clocks).mapToLong(PeerClock::endWindow).toArray());
+            driftMillis = selectDriftMillis(isNearLogTime);
+            Arrays.stream(clocks).forEach(PeerClock::endWindow);
             windowEndMillis = nowMillis + WINDOW_MILLIS;
             firstRound = nextRound;
         }
@@ -57,6 +60,32 @@ final class ClockDrift {
             firstRoundMillis = nowMillis;
         }
         return driftMillis;
+    }
+
+    /**
+     * Returns the lower median of the running clocks, because late expiry destroys nothing. A daemon slews a clock
+     * because it is wrong, so those near log time are preferred, within the rates that a majority bounds.
+     */
+    private long selectDriftMillis(IntPredicate isNearLogTime) {
+        long[] drifts = listSortedDrifts(_ -> true);
+        if (drifts.length < context.quorumSize) {
+            return 0;
+        }
+        long[] nearDrifts = listSortedDrifts(isNearLogTime);
+        long[] candidates = nearDrifts.length > 0 ? nearDrifts : drifts;
+        return Math.clamp(
+                candidates[(candidates.length - 1) / 2],
+                drifts[drifts.length - context.quorumSize],
+                drifts[context.quorumSize - 1]);
+    }
+
+    private long[] listSortedDrifts(IntPredicate isSelected) {
+        return IntStream.rangeClosed(1, clocks.length)
+                .filter(replicaId -> replicaId == context.replicaId || clocks[replicaId - 1].hasReading)
+                .filter(isSelected)
+                .mapToLong(replicaId -> clocks[replicaId - 1].getSlewMillis())
+                .sorted()
+                .toArray();
     }
 
     private long getMonotonicMillis() {
@@ -67,8 +96,10 @@ final class ClockDrift {
         private long minOffsetMillis = Long.MIN_VALUE;
         private long maxOffsetMillis = Long.MAX_VALUE;
         private long driftMillis;
+        private boolean hasReading;
 
         void narrowOffset(long minMillis, long maxMillis) {
+            hasReading = true;
             if (minMillis > maxOffsetMillis) {
                 driftMillis += minMillis - maxOffsetMillis;
             } else if (maxMillis < minOffsetMillis) {
@@ -78,15 +109,17 @@ final class ClockDrift {
             maxOffsetMillis = Math.clamp(maxOffsetMillis, minMillis, maxMillis);
         }
 
-        long endWindow() {
-            long windowDriftMillis = driftMillis;
-            driftMillis = 0;
-            if (Math.abs(windowDriftMillis) <= MAX_DRIFT_MILLIS) {
-                return windowDriftMillis;
+        long getSlewMillis() {
+            return Math.abs(driftMillis) <= MAX_DRIFT_MILLIS ? driftMillis : 0;
+        }
+
+        void endWindow() {
+            if (Math.abs(driftMillis) > MAX_DRIFT_MILLIS) {
+                minOffsetMillis = Long.MIN_VALUE;
+                maxOffsetMillis = Long.MAX_VALUE;
             }
-            minOffsetMillis = Long.MIN_VALUE;
-            maxOffsetMillis = Long.MAX_VALUE;
-            return 0;
+            driftMillis = 0;
+            hasReading = false;
         }
     }
 }

@@ -89,6 +89,9 @@ final class Follower implements RoleState {
             isLeaderLive = false;
             context.voter.reconsiderPreVote();
         }
+        if (isLeaderLive) {
+            context.timeBound.renewIfDue(leaderId);
+        }
     }
 
     /** The receiver rules of AppendEntries (Raft figure 2). */

@@ -83,9 +83,7 @@ final class Leader implements RoleState {
     }
 
     private boolean canPropose() {
-        return transferTarget == null
-                && !clock.isStepPending()
-                && context.hasCapacityAfter(log.getDurableCommitIndex());
+        return transferTarget == null && clock.isEstablished() && context.hasCapacityAfter(log.getDurableCommitIndex());
     }
 
     private long append(EntryType type, byte[] payload) {
@@ -111,6 +109,14 @@ final class Leader implements RoleState {
             round++;
         }
         clock.observeWallClock(from, response.wallMillis(), response.round());
+    }
+
+    ClockState getClockState() {
+        return clock.getState();
+    }
+
+    void handleClockResponse(int from, RaftMessage.ClockResponse response) {
+        clock.handleResponse(from, response);
     }
 
     /** Queues a read (Raft dissertation section 6.4). A dropped request is retried by its sender. */
@@ -161,12 +167,15 @@ final class Leader implements RoleState {
             transferTarget = null;
         }
         transferIfDiskStalls();
+        if (clock.isOwnClockUnstable()) {
+            transferToCurrentFollower();
+        }
         // Under load the following entries have carried this commit by now, which saves a message to each follower.
         for (FollowerProgress follower : followers) {
             follower.awaitCommit(previousTickLastIndex);
         }
         previousTickLastIndex = log.getLastIndex();
-        isBroadcastDue |= nowMillis - broadcastMillis >= settings.heartbeatMillis() || clock.isStepPending();
+        isBroadcastDue |= nowMillis - broadcastMillis >= settings.heartbeatMillis() || !clock.isEstablished();
         boolean isIdle =
                 nowMillis - appendMillis >= settings.timeEntryMillis() && log.getCommitIndex() == log.getLastIndex();
         if (isIdle && canPropose()) {
@@ -200,10 +209,14 @@ final class Leader implements RoleState {
             diskReadyIndex = log.getSyncedIndex();
             diskReadyMillis = context.getNowMillis();
         } else if (context.getNowMillis() - diskReadyMillis >= 2L * context.settings.electionTimeoutMillis()) {
-            for (FollowerProgress follower : followers) {
-                if (transferTarget == null && follower.getVotingMatchIndex() == log.getLastIndex()) {
-                    startTransfer(follower.getReplicaId());
-                }
+            transferToCurrentFollower();
+        }
+    }
+
+    private void transferToCurrentFollower() {
+        for (FollowerProgress follower : followers) {
+            if (transferTarget == null && follower.getVotingMatchIndex() == log.getLastIndex()) {
+                startTransfer(follower.getReplicaId());
             }
         }
     }
@@ -245,7 +258,7 @@ final class Leader implements RoleState {
     }
 
     private void confirmReads() {
-        if (unconfirmedReads.isEmpty() || clock.isStepPending() || log.getCommitIndex() < firstIndexOfTerm) {
+        if (unconfirmedReads.isEmpty() || !clock.isEstablished() || log.getCommitIndex() < firstIndexOfTerm) {
             return;
         }
         long confirmedRound = getQuorumValue(round, FollowerProgress::getVotingRound);

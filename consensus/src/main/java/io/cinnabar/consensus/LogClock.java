@@ -1,6 +1,7 @@
 package io.cinnabar.consensus;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -8,13 +9,18 @@ import org.slf4j.LoggerFactory;
  * The leader's log time. It advances with the monotonic clock and is corrected toward the time that a majority of wall
  * clocks has reached: by at most 1% of the elapsed time, or by a forward step, as after an outage of the whole cluster.
  * It also follows a majority's {@link ClockDrift drift} from the monotonic clock. A minority of wrong clocks can therefore
- * neither expire holds early nor stop their expiry.
+ * neither expire holds early nor stop their expiry. After an election or a jump of the leader's wall clock, it is not
+ * established until a {@link ClockCheck} ends.
  */
 final class LogClock {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogClock.class);
     private static final double MAX_SLEW_RATE = 0.01;
     private static final double MAX_DRIFT_RATE = 0.25;
-    private static final long STEP_THRESHOLD_MILLIS = 1_000;
+
+    /** Log time steps if it is further behind than this, and a wall clock that gains more in one tick has jumped. */
+    static final long STEP_THRESHOLD_MILLIS = 1_000;
+
+    private static final int MAX_JUMPS_PER_CHECK = 4;
 
     /** A wall clock that is this far behind the last entry is wrong, not merely imprecise. */
     private static final long IMPLAUSIBLE_LAG_MILLIS = 60_000;
@@ -31,14 +37,20 @@ final class LogClock {
     /** For each clock in {@link #isAhead}, the first round that started after it was seen ahead. */
     private final long[] confirmationRounds;
 
-    private final ClockCheck check;
+    /** When each replica last answered, by id - 1. */
+    private final long[] responseMillis;
+
     private final ClockDrift drift;
     private double pendingDriftMillis;
     private double timeMillis;
     private long lastNanos;
+    private long lastJumpMillis;
 
-    /** Until the first check has ended, a lower reading proves its clock wrong. It is 0 unless an outage may precede. */
-    private long minPlausibleReading;
+    /** Null while log time is established. */
+    private @Nullable ClockCheck check;
+
+    /** The jumps of this replica's wall clock since log time was last established. */
+    private int jumpCount;
 
     LogClock(RaftContext context) {
         this.context = context;
@@ -46,7 +58,8 @@ final class LogClock {
         readingRounds = new long[context.replicaCount];
         isAhead = new boolean[context.replicaCount];
         confirmationRounds = new long[context.replicaCount];
-        check = new ClockCheck(context);
+        responseMillis = new long[context.replicaCount];
+        Arrays.fill(responseMillis, context.getNowMillis());
         drift = new ClockDrift(context);
     }
 
@@ -57,7 +70,7 @@ final class LogClock {
             readingRounds[replicaId - 1] = round;
         }
         if (replicaId != context.replicaId) {
-            check.recordResponse(replicaId);
+            responseMillis[replicaId - 1] = context.getNowMillis();
             drift.observeWallClock(replicaId, wallMillis, round);
         }
     }
@@ -68,15 +81,21 @@ final class LogClock {
      * @param maxReadings by id - 1, the most that each clock shows now, or 0; a vote can be of any age
      */
     void start(long[] maxReadings) {
-        minPlausibleReading = context.hasKnownLeader() ? 0 : context.log.getLastLogTime() - IMPLAUSIBLE_LAG_MILLIS;
+        // Only a process that may follow an outage lets the log lower the number of clocks that a step needs.
+        boolean mayFollowOutage = !context.timeBound.hasKnownEstablishedTime();
+        ClockCheck firstCheck =
+                new ClockCheck(context, mayFollowOutage ? context.log.getLastLogTime() - IMPLAUSIBLE_LAG_MILLIS : 0);
+        check = firstCheck;
         timeMillis = (double) Math.max(context.getExtrapolatedLogTime(), selectStartReading());
         lastNanos = context.getMonotonicNanos();
-        long agreeingCount = Arrays.stream(maxReadings)
-                .filter(reading -> reading != 0 && !isAheadOfLogTime(reading))
-                .count();
-        if (agreeingCount < context.quorumSize || hasOwnClockJumped(0)) {
-            check.startCheck(/* nextRound= */ 1);
+        lastJumpMillis = context.timeBound.getJumpMillis();
+        boolean hasJumped = context.getWallMillis() - wallReadings[context.replicaId - 1] > STEP_THRESHOLD_MILLIS;
+        for (int peerId : context.peerIds) {
+            if (maxReadings[peerId - 1] != 0 && !hasJumped) {
+                firstCheck.observeWallClock(peerId, maxReadings[peerId - 1]);
+            }
         }
+        advanceCheck(firstCheck);
         if (Arrays.stream(wallReadings).anyMatch(this::isFarFromLogTime)) {
             LOGGER.warn(
                     "wall clocks differ from logTime={}: wallMillis={} by replica id, 0 if unknown",
@@ -89,12 +108,8 @@ final class LogClock {
         return reading - getLogTime() > STEP_THRESHOLD_MILLIS;
     }
 
-    private boolean hasOwnClockJumped(double elapsedMillis) {
-        return context.getWallMillis() - wallReadings[context.replicaId - 1] - elapsedMillis > STEP_THRESHOLD_MILLIS;
-    }
-
     private boolean isFarFromLogTime(long reading) {
-        return reading != 0 && Math.abs(reading - timeMillis) > 10 * STEP_THRESHOLD_MILLIS;
+        return reading != 0 && Math.abs(reading - timeMillis) > ClockCheck.TOLERANCE_MILLIS;
     }
 
     /**
@@ -113,7 +128,7 @@ final class LogClock {
     }
 
     private boolean isImplausible(long reading) {
-        return reading != 0 && reading < minPlausibleReading;
+        return check != null && check.isImplausible(reading);
     }
 
     private int countImplausibleReadings() {
@@ -124,25 +139,21 @@ final class LogClock {
     void tick(long nextRound) {
         double elapsedMillis = Math.max(0, context.getMonotonicNanos() - lastNanos) / 1e6;
         lastNanos = context.getMonotonicNanos();
-        pendingDriftMillis += (double) drift.collectDriftMillis(nextRound);
+        pendingDriftMillis +=
+                (double) drift.collectDriftMillis(nextRound, replicaId -> isNearLogTime(wallReadings[replicaId - 1]));
         double maxDriftMillis = MAX_DRIFT_RATE * elapsedMillis;
         double driftMillis = Math.clamp(pendingDriftMillis, -maxDriftMillis, maxDriftMillis);
         pendingDriftMillis -= driftMillis;
         timeMillis += elapsedMillis + driftMillis;
-        if (!check.isPending()) {
-            minPlausibleReading = 0;
-        }
-        if (check.isPending() && elapsedMillis > STEP_THRESHOLD_MILLIS) {
-            // Readings from before a pause are no longer ahead, and would end the check without a step.
-            check.restartCheck(nextRound);
-        } else if (hasOwnClockJumped(elapsedMillis)) {
-            check.startCheck(nextRound);
+        if (context.timeBound.getJumpMillis() != lastJumpMillis && context.replicaCount > 1) {
+            lastJumpMillis = context.timeBound.getJumpMillis();
+            jumpCount++;
+            check = check != null ? check : new ClockCheck(context, /* minPlausibleReading= */ 0);
         }
         observeWallClock(context.replicaId, context.getWallMillis(), Long.MAX_VALUE);
         long wallMillis = findConfirmedWallMillis(nextRound);
-        if (check.isPending() && countImplausibleReadings() > 0) {
-            // A reading that decides the length of the outage may arrive after the election.
-            wallMillis = Math.max(wallMillis, selectStartReading());
+        if (check != null && countImplausibleReadings() > 0) {
+            wallMillis = Math.min(wallMillis, selectStartReading());
         }
         long stepMillis = wallMillis - getLogTime();
         // A single replica has no second clock to tell a jump from a correction.
@@ -150,20 +161,58 @@ final class LogClock {
             LOGGER.warn("a majority of wall clocks is ahead, so log time advances by stepMillis={}", stepMillis);
             timeMillis += (double) stepMillis;
             pendingDriftMillis = 0;
-            check.resetRateLimit();
         } else {
             double errorMillis = computeErrorMillis();
-            double maxSlewMillis = MAX_SLEW_RATE * elapsedMillis;
+            // After a pause every reading is old, and looks behind.
+            double maxSlewMillis = MAX_SLEW_RATE * Math.min(elapsedMillis, STEP_THRESHOLD_MILLIS);
             timeMillis += Math.clamp(errorMillis, -maxSlewMillis, maxSlewMillis);
         }
-        if (check.isPending()) {
-            boolean[] isStillAhead = new boolean[wallReadings.length];
-            for (int offset = 0; offset < wallReadings.length; offset++) {
-                // Each implausible reading lowers the number of clocks that a step needs.
-                isStillAhead[offset] = isAheadOfLogTime(wallReadings[offset]) || isImplausible(wallReadings[offset]);
-            }
-            check.countReadings(readingRounds, isStillAhead);
+        if (check != null) {
+            advanceCheck(check);
+        } else {
+            context.timeBound.setEstablishedTime(getLogTime());
         }
+    }
+
+    private void advanceCheck(ClockCheck pendingCheck) {
+        boolean wasUnsynchronized = pendingCheck.isUnsynchronized();
+        long establishedTime =
+                context.replicaCount == 1 ? getLogTime() : pendingCheck.findEstablishedTime(getLogTime());
+        if (establishedTime != ClockCheck.NOT_ESTABLISHED) {
+            timeMillis = Math.max(timeMillis, (double) establishedTime);
+            // Each extrapolation omits some delay. Beside a slow clock no majority corrects it, so it would add up.
+            long nearReading = Arrays.stream(wallReadings)
+                    .filter(this::isNearLogTime)
+                    .min()
+                    .orElse(0);
+            timeMillis = Math.max(timeMillis, (double) nearReading);
+            context.timeBound.setEstablishedTime(getLogTime());
+            check = null;
+            jumpCount = 0;
+            return;
+        }
+        pendingCheck.requestReadings();
+        if (pendingCheck.isUnsynchronized() && !wasUnsynchronized) {
+            LOGGER.warn(
+                    "requests are refused until a majority of wall clocks agrees: logTime={}, wallMillis={} by replica id, 0 if unknown",
+                    getLogTime(),
+                    Arrays.toString(wallReadings));
+        }
+    }
+
+    void handleResponse(int from, RaftMessage.ClockResponse response) {
+        if (check != null) {
+            check.handleResponse(from, response);
+        }
+    }
+
+    private boolean isNearLogTime(long reading) {
+        return Math.abs(reading - timeMillis) <= STEP_THRESHOLD_MILLIS;
+    }
+
+    private boolean isSilent(int replicaId) {
+        return replicaId != context.replicaId
+                && context.getNowMillis() - responseMillis[replicaId - 1] >= ClockCheck.RESPONSE_TIMEOUT_MILLIS;
     }
 
     /**
@@ -176,16 +225,24 @@ final class LogClock {
             return errorMillis;
         }
         long[] maxReadings = new long[wallReadings.length];
-        Arrays.setAll(maxReadings, offset -> check.isSilent(offset + 1) ? Long.MAX_VALUE : wallReadings[offset]);
+        Arrays.setAll(maxReadings, offset -> isSilent(offset + 1) ? Long.MAX_VALUE : wallReadings[offset]);
         return Math.min(0, context.getQuorumValue(maxReadings) - timeMillis);
     }
 
-    /**
-     * Returns whether log time may be about to step. A suspension of all machines stops their monotonic clocks, and looks
-     * to the leader like a jump of its own wall clock. After an outage, a slow voter looks like fast ones beside it.
-     */
-    boolean isStepPending() {
-        return check.isPending();
+    ClockState getState() {
+        if (check == null) {
+            return ClockState.ESTABLISHED;
+        }
+        return check.isUnsynchronized() ? ClockState.UNSYNCHRONIZED : ClockState.UNKNOWN;
+    }
+
+    boolean isEstablished() {
+        return check == null;
+    }
+
+    /** Returns whether this replica's wall clock keeps jumping before its peers can refute a suspension. */
+    boolean isOwnClockUnstable() {
+        return jumpCount > MAX_JUMPS_PER_CHECK;
     }
 
     long getLogTime() {
@@ -199,7 +256,7 @@ final class LogClock {
     private long findConfirmedWallMillis(long nextRound) {
         for (int offset = 0; offset < wallReadings.length; offset++) {
             boolean wasAhead = isAhead[offset];
-            isAhead[offset] = isAheadOfLogTime(wallReadings[offset]);
+            isAhead[offset] = isAheadOfLogTime(getStepReading(offset));
             if (isAhead[offset] && !wasAhead) {
                 confirmationRounds[offset] = nextRound;
             }
@@ -215,13 +272,18 @@ final class LogClock {
         return wallMillis;
     }
 
+    /** A clock that is proven wrong supports any step, which lowers the number of other clocks that the step needs. */
+    private long getStepReading(int offset) {
+        return isImplausible(wallReadings[offset]) ? Long.MAX_VALUE : wallReadings[offset];
+    }
+
     /** Returns the readings from {@code minRound} on of the clocks that were ahead before it, and 0 for the others. */
     private long[] selectReadings(long minRound) {
         long[] readings = new long[wallReadings.length];
         Arrays.setAll(
                 readings,
                 offset -> isAhead[offset] && confirmationRounds[offset] <= minRound && readingRounds[offset] >= minRound
-                        ? wallReadings[offset]
+                        ? getStepReading(offset)
                         : 0);
         return readings;
     }

@@ -3,6 +3,8 @@ package io.cinnabar.consensus;
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
+import io.cinnabar.consensus.RaftMessage.ClockRequest;
+import io.cinnabar.consensus.RaftMessage.ClockResponse;
 import io.cinnabar.consensus.RaftMessage.CounterUpdate;
 import io.cinnabar.consensus.RaftMessage.LogSuffix;
 import io.cinnabar.consensus.RaftMessage.ProbeRequest;
@@ -110,6 +112,12 @@ public final class Raft {
             }
             case ProbeResponse response -> guard.handleProbeResponse(from, response);
             case CounterUpdate update -> guard.handleCounterUpdate(from, update);
+            case ClockRequest request -> context.timeBound.handleRequest(from, request);
+            case ClockResponse response -> {
+                if (isCurrentTerm) {
+                    context.timeBound.handleResponse(from, response);
+                }
+            }
         }
     }
 
@@ -132,7 +140,7 @@ public final class Raft {
 
     /**
      * Appends an entry and returns its index, or {@link #REFUSED} if this replica is not the leader, is transferring
-     * leadership or has {@link RaftSettings#maxPendingBytes} pending.
+     * leadership, has no established log time or has {@link RaftSettings#maxPendingBytes} pending.
      */
     public long propose(EntryType type, byte[] payload) {
         if (payload.length > LogEntry.MAX_PAYLOAD_BYTES) {
@@ -373,6 +381,13 @@ public final class Raft {
     /** Returns the leader of the current term, or {@link #NO_REPLICA}. */
     public int getLeaderId() {
         return context.getRole().getLeaderId();
+    }
+
+    /** Returns whether the leader refuses commands and reads because of {@link ClockState#UNSYNCHRONIZED}. */
+    public boolean isClockUnsynchronized() {
+        return context.getRole() instanceof Leader leader
+                ? leader.getClockState() == ClockState.UNSYNCHRONIZED
+                : context.timeBound.isLeaderUnsynchronized();
     }
 
     /** Returns the last committed index in the local log. It may exceed {@link #getSyncedIndex}. */

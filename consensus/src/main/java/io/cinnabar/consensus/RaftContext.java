@@ -39,6 +39,7 @@ final class RaftContext {
     final RestartGuard guard;
     final PendingReads reads;
     final Voter voter;
+    final LogTimeBound timeBound;
     final ElectionBackoff backoff = new ElectionBackoff();
 
     private final RaftOutput output;
@@ -61,7 +62,6 @@ final class RaftContext {
     private long syncProgressMillis;
     private boolean isCatchingUp;
     private boolean isStateMissing;
-    private boolean hasKnownLeader;
 
     /** The log time of the last entry, and the first tick at which the log ended with that time. */
     private long lastEntryLogTime;
@@ -106,6 +106,7 @@ final class RaftContext {
         guard = new RestartGuard(this, restartState);
         reads = new PendingReads(this, output);
         voter = new Voter(this);
+        timeBound = new LogTimeBound(this, incarnation);
         role = new Follower(
                 this, replicaCount == 1 ? 0 : 2L * settings.heartbeatMillis() + getStaggerMillis(replicaId));
     }
@@ -115,6 +116,7 @@ final class RaftContext {
             // A pause of this process is no evidence against its peers, so it counts only in part toward timeouts.
             long maxStepNanos = settings.electionTimeoutMillis() * NANOS_PER_MILLI / 5;
             timerNanos += Math.clamp(nowNanos - monotonicNanos, 0, maxStepNanos);
+            timeBound.observeWallAdvance(newWallMillis - wallMillis - (nowNanos - monotonicNanos) / NANOS_PER_MILLI);
         }
         if (!hasTicked || lastEntryLogTime != log.getLastLogTime()) {
             lastEntryDelayMillis = hasTicked ? computeEntryDelayMillis(nowNanos) : 0;
@@ -156,11 +158,6 @@ final class RaftContext {
         return Math.max(
                 log.getLastLogTime(),
                 lastEntryLogTime + lastEntryDelayMillis + (monotonicNanos - lastEntryNanos) / NANOS_PER_MILLI);
-    }
-
-    /** Returns whether this process has led or followed a leader. */
-    boolean hasKnownLeader() {
-        return hasKnownLeader;
     }
 
     /** Returns an id that no other call returns, in this or any other incarnation. */
@@ -308,7 +305,6 @@ final class RaftContext {
         Follower follower = role instanceof Follower current ? current : new Follower(this, 0);
         role = follower;
         earliestCampaignMillis = 0;
-        hasKnownLeader = true;
         follower.onLeaderContact(leaderId);
         if (getNowMillis() < drainDeadlinesMillis[leaderId]) {
             follower.onPeerDisconnected(leaderId);
@@ -340,7 +336,6 @@ final class RaftContext {
     void becomeLeader(LogClock clock) {
         LOGGER.info(
                 "replicaId={} is the leader, term={} lastIndex={}", replicaId, metadata.getTerm(), log.getLastIndex());
-        hasKnownLeader = true;
         role = new Leader(this, clock);
     }
 }

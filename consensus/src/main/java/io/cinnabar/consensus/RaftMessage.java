@@ -112,6 +112,25 @@ public sealed interface RaftMessage {
     record ProbeResponse(long term, long nonce, long witnessedCounter, long witnessedMillis, ForceRecords forceRecords)
             implements RaftMessage {}
 
+    /** Asks for the receiver's clocks. The response repeats both values, which bounds its age. */
+    record ClockRequest(long term, long incarnation, long requestMillis) implements RaftMessage {}
+
+    /**
+     * Answers the {@link ClockRequest} with the same {@code incarnation} and {@code requestMillis}.
+     *
+     * @param minLogTime the last entry's log time, extrapolated with the sender's monotonic clock
+     * @param maxLogTime an upper bound on the correct log time, or {@link Long#MAX_VALUE}
+     */
+    record ClockResponse(
+            long term,
+            long incarnation,
+            long requestMillis,
+            long wallMillis,
+            long minLogTime,
+            long maxLogTime,
+            ClockState state)
+            implements RaftMessage {}
+
     /** Announces the sender's durable rollback counter, and the wall time that is stored with it. */
     record CounterUpdate(long term, long counter, long counterMillis, ForceRecords forceRecords)
             implements RaftMessage {}

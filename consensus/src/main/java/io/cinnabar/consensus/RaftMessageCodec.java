@@ -2,6 +2,8 @@ package io.cinnabar.consensus;
 
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
+import io.cinnabar.consensus.RaftMessage.ClockRequest;
+import io.cinnabar.consensus.RaftMessage.ClockResponse;
 import io.cinnabar.consensus.RaftMessage.CounterUpdate;
 import io.cinnabar.consensus.RaftMessage.LogSuffix;
 import io.cinnabar.consensus.RaftMessage.ProbeRequest;
@@ -40,7 +42,9 @@ public final class RaftMessageCodec {
         PROBE_REQUEST,
         PROBE_RESPONSE,
         COUNTER_UPDATE,
-        LOG_SUFFIX
+        LOG_SUFFIX,
+        CLOCK_REQUEST,
+        CLOCK_RESPONSE
     }
 
     private RaftMessageCodec() {}
@@ -111,6 +115,18 @@ public final class RaftMessageCodec {
                         .writeLong(suffix.previousIndex())
                         .writeLong(suffix.previousTerm())
                         .writeInt(suffix.entries().size());
+            case ClockRequest request ->
+                writeHeader(writer, Type.CLOCK_REQUEST, message)
+                        .writeLong(request.incarnation())
+                        .writeLong(request.requestMillis());
+            case ClockResponse response ->
+                writeHeader(writer, Type.CLOCK_RESPONSE, message)
+                        .writeLong(response.incarnation())
+                        .writeLong(response.requestMillis())
+                        .writeLong(response.wallMillis())
+                        .writeLong(response.minLogTime())
+                        .writeLong(response.maxLogTime())
+                        .writeEnum(response.state());
             case TimeoutNow _ -> writeHeader(writer, Type.TIMEOUT_NOW, message);
             case ReadIndexRequest request ->
                 writeHeader(writer, Type.READ_INDEX_REQUEST, message)
@@ -189,6 +205,16 @@ public final class RaftMessageCodec {
                 yield new LogSuffix(
                         term, ballotId, previousIndex, reader.readLong(), decodeEntries(term, previousIndex, reader));
             }
+            case CLOCK_REQUEST -> new ClockRequest(term, reader.readLong(), reader.readLong());
+            case CLOCK_RESPONSE ->
+                new ClockResponse(
+                        term,
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readEnum(ClockState.values()));
             case TIMEOUT_NOW -> new TimeoutNow(term);
             case READ_INDEX_REQUEST -> new ReadIndexRequest(term, reader.readLong(), reader.readLong());
             case READ_INDEX_RESPONSE ->

@@ -30,6 +30,8 @@ class EncodingTests {
                 new RaftMessage.ReadIndexResponse(1, 2, 3, 4),
                 new RaftMessage.ProbeRequest(1, 2, ForceRecords.NONE),
                 new RaftMessage.ProbeResponse(1, 2, 3, 4, ForceRecords.create(5, new ForceRecords.Start(6, 7))),
+                new RaftMessage.ClockRequest(1, 2, 3),
+                new RaftMessage.ClockResponse(1, 2, 3, 4, 5, 6, ClockState.UNSYNCHRONIZED),
                 new RaftMessage.CounterUpdate(
                         1,
                         2,

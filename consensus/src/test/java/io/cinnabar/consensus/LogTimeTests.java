@@ -3,6 +3,7 @@ package io.cinnabar.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,9 +147,10 @@ class LogTimeTests {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 0, -1", "3, 1, -1", "5, 0, -1", "5, 2, -1", "3, 0, 1", "3, 1, 1", "5, 0, 1"})
+    @CsvSource({"3, 0, -1", "3, 1, -1", "5, 0, -1", "5, 2, -1"})
     void bareMajorityWithOneWrongClockIncludesAnOutage(int replicaCount, int wrongIndex, int offsetHours) {
         TestCluster cluster = restartBareMajority(replicaCount, wrongIndex, offsetHours * HOUR_MILLIS);
+        commitFirstCommand(cluster, cluster.waitUntilStable());
 
         assertThat(getErrorMillis(cluster)).isBetween(-500L, 0L);
     }
@@ -162,9 +164,8 @@ class LogTimeTests {
         cluster.replicas.get(1).wallOffsetMillis = -HOUR_MILLIS;
 
         cluster.replicas.subList(0, 3).forEach(cluster::restart);
-        commitFirstCommand(cluster, cluster.waitUntilStable());
 
-        assertThat(getErrorMillis(cluster)).isBetween(-500L, 0L);
+        assertRefusalUntilAllReplicasRun(cluster);
     }
 
     @Test
@@ -237,24 +238,54 @@ class LogTimeTests {
         assertThat(cluster.getLeader()).isSameAs(leader);
     }
 
+    /** Each slewed clock starts with the error of 6 s that the daemon then corrects. */
     @ParameterizedTest
-    @CsvSource({"3, 1", "3, -1", "5, 1", "5, -1"})
-    void slewedFollowersOfABareMajorityChangeTheRateByAtMostOnePercent(int replicaCount, int direction) {
+    @CsvSource({"3, 1, 0", "3, -1, 0", "3, 1, 1", "3, -1, 1", "5, 1, 0", "5, -1, 0", "5, 1, 1", "5, -1, 1"})
+    void correctedMinorityOfABareMajorityShiftsLogTimeByAboutOneSecond(
+            int replicaCount, int direction, int firstSlewedIndex) {
         TestCluster cluster = new TestCluster(replicaCount);
-        List<TestReplica> followers = cluster.getOthers(List.of(cluster.waitUntilStable()));
-        followers.subList(0, replicaCount / 2).forEach(cluster::kill);
-        runWithSlewedClocks(cluster, followers.subList(replicaCount / 2, replicaCount - 1), direction, 60_000);
+        List<TestReplica> slewed =
+                reduceToBareMajority(cluster).subList(firstSlewedIndex, firstSlewedIndex + replicaCount / 2);
+        slewed.forEach(replica -> replica.wallOffsetMillis = -6_000L * direction);
+        cluster.run(1_000);
+        for (int interval = 0; interval < 60; interval++) {
+            runWithSlewedClocks(cluster, slewed, direction, 1_000);
+            assertThat(getErrorMillis(cluster)).isBetween(-1_300L, 1_100L);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 1", "5, 0, 1", "5, 0, -1", "5, 1, 1", "5, 1, -1"})
+    void oneSlewedClockOfABareMajorityChangesTheRateByAtMostOnePercent(
+            int replicaCount, int slewedIndex, int direction) {
+        TestCluster cluster = new TestCluster(replicaCount);
+        runWithSlewedClocks(cluster, List.of(reduceToBareMajority(cluster).get(slewedIndex)), direction, 60_000);
         assertThat(getErrorMillis(cluster)).isBetween(-700L, 700L);
     }
 
     @Test
-    @ExpectedToFail("a slewed leader of a bare majority cannot be told from followers that are slewed the other way")
+    @ExpectedToFail("of two clocks that leave log time, a slow follower cannot be told from a fast leader")
+    void followerThatIsSlewedBehindTheOnlyOtherClockChangesTheRateByAtMostOnePercent() {
+        oneSlewedClockOfABareMajorityChangesTheRateByAtMostOnePercent(3, 1, -1);
+    }
+
+    @Test
     void slewedLeaderOfABareMajorityChangesTheRateByAtMostOnePercent() {
         TestCluster cluster = new TestCluster(3);
         TestReplica leader = cluster.waitUntilStable();
         cluster.kill(cluster.getOthers(List.of(leader)).getFirst());
         runWithSlewedClocks(cluster, List.of(leader), 1, 60_000);
         assertThat(getErrorMillis(cluster)).isBetween(-700L, 700L);
+    }
+
+    @Test
+    void pauseOfAllReplicasIsNoDrift() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+
+        cluster.nowMillis += HOUR_MILLIS;
+
+        assertFirstCommandHasTheCurrentTime(cluster, leader);
     }
 
     @Test
@@ -270,11 +301,91 @@ class LogTimeTests {
         assertThat(cluster.history.getEntry(index).logTime() - proposalMillis).isBetween(-60L, 0L);
     }
 
-    /** Two clocks that are 40 s ahead, after an outage of 10 s, would give the leader the same readings and log. */
+    /** A slow clock gives the leader the same readings and log as fast clocks beside it after a shorter outage. */
+    @ParameterizedTest
+    @CsvSource({"3, 0, -45", "3, 1, -45", "5, 0, -40", "5, 2, -11", "3, 0, 3600", "3, 1, 3600", "5, 0, 3600"})
+    void bareMajorityWhoseClocksDisagreeAfterAnOutageRefusesRequests(
+            int replicaCount, int wrongIndex, long offsetSeconds) {
+        assertRefusalUntilAllReplicasRun(restartBareMajority(replicaCount, wrongIndex, 1_000 * offsetSeconds));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, -9000", "1, -9000", "0, 9000", "1, 9000"})
+    void bareMajorityWhoseClocksAgreeWithinTheToleranceStartsAtTheLowerOne(int wrongIndex, long offsetMillis) {
+        TestCluster cluster = restartBareMajority(3, wrongIndex, offsetMillis);
+        commitFirstCommand(cluster, cluster.waitUntilStable());
+
+        assertThat(getErrorMillis(cluster) - Math.min(0, offsetMillis)).isBetween(-500L, 0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, -45", "1, -45", "0, 3600", "1, 3600"})
+    void correctedClockEndsTheRefusal(int wrongIndex, long offsetSeconds) {
+        TestCluster cluster = restartBareMajority(3, wrongIndex, 1_000 * offsetSeconds);
+        assertRefusal(cluster);
+
+        cluster.replicas.get(wrongIndex).wallOffsetMillis = 0;
+
+        assertFirstCommandHasTheCurrentTime(cluster, cluster.getLeader());
+    }
+
     @Test
-    @ExpectedToFail("a slow clock that is not behind the log cannot be told from fast clocks of the other voters")
-    void bareMajorityWithASlowClockThatIsNotBehindTheLogIncludesAnOutage() {
-        assertThat(getErrorMillis(restartBareMajority(5, 0, -40_000))).isBetween(-500L, 0L);
+    void entriesOfARefusingLeaderEstablishNothingForItsSuccessor() {
+        TestCluster cluster = restartBareMajority(3, 1, -45_000);
+        for (int election = 0; election < 4; election++) {
+            assertRefusal(cluster);
+            TestReplica leader = cluster.getLeader();
+            assertThat(leader.raft.transferLeadership(3 - leader.id)).isTrue();
+            cluster.runUntil(() -> cluster.getLeader() != leader);
+        }
+        assertRefusalUntilAllReplicasRun(cluster);
+    }
+
+    @Test
+    void lastReadingOfAStoppedReplicaDoesNotEndTheRefusal() {
+        TestCluster cluster = restartBareMajority(7, 0, -15_000);
+        cluster.replicas.subList(0, 3).forEach(replica -> replica.wallOffsetMillis = -15_000);
+        cluster.restart(cluster.replicas.get(4));
+        assertRefusal(cluster);
+
+        cluster.kill(cluster.replicas.get(4));
+        cluster.run(20_000);
+
+        assertRefusalUntilAllReplicasRun(cluster);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-45", "3600"})
+    void restartedLeaderTakesTheLogTimeOfAFollowerThatLivedThroughTheInterval(long offsetSeconds) {
+        TestCluster cluster = new TestCluster(3);
+        List<TestReplica> majority = reduceToBareMajority(cluster);
+        TestReplica restarted = majority.getFirst();
+        TestReplica survivor = majority.getLast();
+        cluster.run(100);
+        cluster.kill(restarted);
+        cluster.run(30_000);
+
+        restarted.wallOffsetMillis = 1_000 * offsetSeconds;
+        cluster.restart(restarted);
+        survivor.isCatchingUp = true; // It votes, but does not campaign.
+        cluster.runUntil(() -> cluster.getLeader() == restarted);
+        survivor.isCatchingUp = false;
+        commitFirstCommand(cluster, restarted);
+
+        assertThat(getErrorMillis(cluster)).isBetween(-500L, 0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    void suspendedBareMajorityWithASlowClockRefusesRequests(int slowIndex) {
+        TestCluster cluster = new TestCluster(3);
+        reduceToBareMajority(cluster).get(slowIndex).wallOffsetMillis = -45_000;
+        cluster.run(2_000);
+
+        cluster.nowMillis += 30_000;
+        cluster.replicas.forEach(replica -> replica.monotonicOffsetMillis -= 30_000);
+
+        assertRefusalUntilAllReplicasRun(cluster);
     }
 
     @ParameterizedTest
@@ -445,7 +556,6 @@ class LogTimeTests {
     }
 
     @Test
-    @ExpectedToFail("a replica that stays silent counts as down, since it must not stop the majority")
     void firstCommandAfterAnOutageHasTheCurrentTimeBesideASlowClockAndAHungDisk() {
         assertThat(getErrorMillis(restartWithSlowClockAndDisk(60_000))).isBetween(-50L, 0L);
     }
@@ -471,7 +581,7 @@ class LogTimeTests {
     }
 
     @Test
-    void newLeaderBesideAWrongClockWaitsFiveSecondsForAPausedReplica() {
+    void newLeaderBesideAWrongClockWaitsOneGracePeriodForAPausedReplica() {
         TestCluster cluster = new TestCluster(3);
         TestReplica paused = cluster.waitUntilStable();
         cluster.getOthers(List.of(paused)).getLast().wallOffsetMillis = HOUR_MILLIS;
@@ -479,12 +589,12 @@ class LogTimeTests {
         cluster.runUntil(() -> cluster.getLeader() != null);
 
         assertThat(cluster.runUntil(() -> cluster.propose(cluster.getLeader()) != Raft.REFUSED))
-                .isBetween(4_900L, 5_020L);
+                .isBetween(180L, 220L);
     }
 
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "20, false", "20, true", "500, false", "500, true"})
-    void leaderClockThatJumpsRepeatedlyRarelyDelaysCommands(int intervalMillis, boolean isFollowerDown) {
+    void leaderClockThatJumpsRepeatedlyDelaysNoCommandByFiftyMillis(int intervalMillis, boolean isFollowerDown) {
         TestCluster cluster = new TestCluster(3);
         TestReplica leader = cluster.waitUntilStable();
         if (isFollowerDown) {
@@ -492,14 +602,17 @@ class LogTimeTests {
         }
         cluster.run(1_000);
 
-        int refusalCount = 0;
+        long acceptedMillis = cluster.nowMillis;
         for (int elapsedMillis = 0; elapsedMillis < 20_000; elapsedMillis++) {
             leader.wallOffsetMillis += elapsedMillis % intervalMillis == 0 ? 2_000 : 0;
             cluster.step();
-            refusalCount += cluster.propose(leader) == Raft.REFUSED ? 1 : 0;
+            if (cluster.getLeader() != null && cluster.propose(cluster.getLeader()) != Raft.REFUSED) {
+                acceptedMillis = cluster.nowMillis;
+            }
+            assertThat(cluster.nowMillis - acceptedMillis).isLessThan(50);
         }
 
-        assertThat(refusalCount).isLessThan(50);
+        assertThat(cluster.history.getElectionCount()).isEqualTo(intervalMillis == 1 ? 2 : 1);
         assertThat(getErrorMillis(cluster)).isBetween(-250L, 250L);
     }
 
@@ -518,8 +631,8 @@ class LogTimeTests {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0", "1, 220", "-1, 220"})
-    void newLeaderWaitsForAKilledReplicaOnlyBesideAWrongClock(int offsetHours, long maxWaitMillis) {
+    @CsvSource({"0", "1", "-1"})
+    void newLeaderDoesNotWaitForAKilledReplica(int offsetHours) {
         TestCluster cluster = new TestCluster(3);
         TestReplica leader = cluster.waitUntilStable();
         cluster.getOthers(List.of(leader)).getLast().wallOffsetMillis = offsetHours * HOUR_MILLIS;
@@ -527,7 +640,7 @@ class LogTimeTests {
         cluster.runUntil(() -> cluster.getLeader() != null);
 
         assertThat(cluster.runUntil(() -> cluster.propose(cluster.getLeader()) != Raft.REFUSED))
-                .isLessThanOrEqualTo(maxWaitMillis);
+                .isZero();
     }
 
     @Test
@@ -540,6 +653,38 @@ class LogTimeTests {
         leader.wallOffsetMillis = -90_000;
 
         assertFirstCommandHasTheCurrentTime(cluster, leader);
+    }
+
+    /** Kills the largest minority of followers. Returns the other replicas, the leader first. */
+    private static List<TestReplica> reduceToBareMajority(TestCluster cluster) {
+        TestReplica leader = cluster.waitUntilStable();
+        List<TestReplica> followers = cluster.getOthers(List.of(leader));
+        followers.subList(0, followers.size() / 2).forEach(cluster::kill);
+        return Stream.concat(Stream.of(leader), followers.stream().filter(TestReplica::isRunning))
+                .toList();
+    }
+
+    private static void assertRefusal(TestCluster cluster) {
+        TestReplica leader = cluster.waitUntilStable();
+        List<TestReplica> running =
+                cluster.replicas.stream().filter(TestReplica::isRunning).toList();
+        running.forEach(TestReplica::requestRead);
+        for (int elapsedMillis = 0; elapsedMillis < 12_000; elapsedMillis++) {
+            cluster.step();
+            assertThat(cluster.propose(leader)).isEqualTo(Raft.REFUSED);
+        }
+        for (TestReplica replica : running) {
+            assertThat(replica.raft.isClockUnsynchronized()).isTrue();
+            assertThat(replica.readResults.values()).containsOnly(TestReplica.READ_FAILED);
+        }
+    }
+
+    private static void assertRefusalUntilAllReplicasRun(TestCluster cluster) {
+        assertRefusal(cluster);
+        cluster.replicas.stream().filter(replica -> !replica.isRunning()).forEach(cluster::restart);
+        assertFirstCommandHasTheCurrentTime(cluster, cluster.getLeader());
+        cluster.run(100);
+        assertThat(cluster.replicas).noneMatch(replica -> replica.raft.isClockUnsynchronized());
     }
 
     /** Beside a wrong clock, a new leader first waits for the clocks of the missing replicas. */
@@ -564,7 +709,7 @@ class LogTimeTests {
         assertThat(cluster.history.getEntry(index).logTime() - proposalMillis).isBetween(-50L, 0L);
     }
 
-    /** Returns a cluster that was down for 50 s, and of which only a majority has returned and committed. */
+    /** Returns a cluster that was down for 50 s, and of which only a majority has returned. */
     private static TestCluster restartBareMajority(int replicaCount, int wrongIndex, long offsetMillis) {
         TestCluster cluster = new TestCluster(replicaCount);
         cluster.commit(cluster.waitUntilStable());
@@ -572,7 +717,6 @@ class LogTimeTests {
         cluster.run(50_000);
         cluster.replicas.get(wrongIndex).wallOffsetMillis = offsetMillis;
         cluster.replicas.subList(0, replicaCount / 2 + 1).forEach(cluster::restart);
-        commitFirstCommand(cluster, cluster.waitUntilStable());
         return cluster;
     }
 
@@ -585,7 +729,11 @@ class LogTimeTests {
         cluster.replicas.get(1).wallOffsetMillis = -30_000;
         cluster.replicas.get(2).minSyncMillis = syncMillis;
         cluster.replicas.forEach(cluster::restart);
-        cluster.runUntil(() -> cluster.getLeader() != null && cluster.propose(cluster.getLeader()) != Raft.REFUSED);
+        long deadlineMillis = cluster.nowMillis + Math.max(20_000, 10L * syncMillis);
+        while (cluster.getLeader() == null || cluster.propose(cluster.getLeader()) == Raft.REFUSED) {
+            assertThat(cluster.nowMillis).isLessThan(deadlineMillis);
+            cluster.step();
+        }
         cluster.commit(cluster.getLeader());
         return cluster;
     }

@@ -19,7 +19,14 @@ public enum Refusal {
     /** The replica stopped waiting for a command that may be in the log. */
     OUTCOME_UNKNOWN,
     /** The state is at its memory limit. Every replica refuses this command, but may accept others. */
-    MEMORY_FULL;
+    MEMORY_FULL,
+    /** The wall clocks disagree about the length of an outage, so the leader cannot tell what has expired. */
+    CLOCK_UNSYNCHRONIZED;
+
+    /** Returns the constant that a {@code REFUSED} frame carries, since a client fails on an unknown ordinal. */
+    public Refusal getWireValue() {
+        return this == CLOCK_UNSYNCHRONIZED ? NO_LEADER : this;
+    }
 
     /** Returns whether this attempt certainly was not applied. */
     public boolean isNotApplied() {

@@ -300,6 +300,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         registry.addStatusWarning(() -> state.needsDetailsRepair()
                 ? "Some details are damaged or unreadable, and no peer has supplied them yet."
                 : null);
+        registry.addStatusWarning(health::findClockWarning);
         observer.registerComponents(registry);
     }
 
@@ -395,6 +396,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
         }
         if (!leadership.hasRecentLeader(nowNanos)) {
             return Refusal.NO_LEADER;
+        }
+        if (raft.isClockUnsynchronized()) {
+            return Refusal.CLOCK_UNSYNCHRONIZED;
         }
         if (!isLogTimeCurrent()) {
             return Refusal.RECOVERING;

@@ -366,7 +366,7 @@ final class ClientConnection extends FramedConnection {
         @Override
         public void onRefused(Refusal refusal) {
             refusals.recordRefusal(isCommand, refusal);
-            ByteWriter payload = new ByteWriter(1).writeEnum(refusal);
+            ByteWriter payload = new ByteWriter(1).writeEnum(refusal.getWireValue());
             if (channel.eventLoop().inEventLoop()) {
                 // As tasks, the refusals of all readable connections would accumulate before any is counted.
                 write(FrameType.REFUSED, payload);

@@ -27,6 +27,7 @@ public enum ProblemType {
     DISK_STALLED(503, "a sync hangs on the replica's disk"),
     CERTIFICATE_EXPIRED(503, "a certificate of the replica has expired"),
     STALLED(503, "no log entry is being committed and applied"),
+    CLOCK_UNSYNCHRONIZED(503, "the wall clocks of the replicas disagree"),
     UNRESPONSIVE(503, "the replica's core thread does not respond"),
     DEADLINE_EXCEEDED(503, "the command reached the log outside its deadline"),
     RESULT_STORE_FULL(503, "the departure cannot store another result until earlier ones expire"),
@@ -48,6 +49,7 @@ public enum ProblemType {
             case DRAINING -> DRAINING;
             case DISK_FULL -> DISK_FULL;
             case MEMORY_FULL -> MEMORY_FULL;
+            case CLOCK_UNSYNCHRONIZED -> CLOCK_UNSYNCHRONIZED;
             case MALFORMED -> INVALID_REQUEST;
             case FORBIDDEN -> FORBIDDEN;
             case OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;
@@ -62,6 +64,7 @@ public enum ProblemType {
             case DISK_FULL -> DISK_FULL;
             case OVERLOADED -> OVERLOADED;
             case CERTIFICATE_EXPIRED -> CERTIFICATE_EXPIRED;
+            case CLOCK_UNSYNCHRONIZED -> CLOCK_UNSYNCHRONIZED;
             case STALLED -> STALLED;
             case NO_LEADER, UNREACHABLE -> NO_LEADER;
             case RECOVERING -> RECOVERING;

@@ -903,7 +903,7 @@ components:
     SalesState:
       description: Whether sales are running, and if not, why. Only a cluster can be `UNREACHABLE`.
       type: string
-      enum: [RUNNING, MEMORY_FULL, DISK_FULL, CERTIFICATE_EXPIRED, OVERLOADED, STALLED, NO_LEADER, RECOVERING, DRAINING, UNREACHABLE]
+      enum: [RUNNING, MEMORY_FULL, DISK_FULL, CERTIFICATE_EXPIRED, OVERLOADED, CLOCK_UNSYNCHRONIZED, STALLED, NO_LEADER, RECOVERING, DRAINING, UNREACHABLE]
     Status:
       type: object
       additionalProperties: false
@@ -1153,6 +1153,8 @@ components:
           description: "503: a certificate of the replica has expired"
         - const: urn:cinnabar:problem:stalled
           description: "503: no log entry is being committed and applied"
+        - const: urn:cinnabar:problem:clock-unsynchronized
+          description: "503: the wall clocks of the replicas disagree"
         - const: urn:cinnabar:problem:unresponsive
           description: "503: the replica's core thread does not respond"
         - const: urn:cinnabar:problem:deadline-exceeded

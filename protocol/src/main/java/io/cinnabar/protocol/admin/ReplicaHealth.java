@@ -61,24 +61,40 @@ public record ReplicaHealth(
     }
 
     static ReplicaHealth decode(ByteReader reader) {
+        SalesState sales = SalesState.decode(reader);
+        boolean isComplete = reader.readBoolean();
+        boolean isDiskStalled = reader.readBoolean();
+        long certificateExpiryMillis = reader.readLong();
+        String version = reader.readString();
+        long residentBytes = reader.readLong();
+        boolean isStale = reader.readBoolean();
+        boolean isAtMemoryLimit = reader.readBoolean();
+        int fullPartitionCount = reader.readInt();
+        List<String> warnings = List.of();
+        // The status of release 0.2.0 ends here.
+        if (reader.getRemaining() > 0) {
+            warnings = reader.readList(ByteReader::readString);
+            sales = reader.readBoolean() ? SalesState.CLOCK_UNSYNCHRONIZED : sales;
+        }
         return new ReplicaHealth(
-                reader.readEnum(SalesState.values()),
-                reader.readBoolean(),
-                reader.readBoolean(),
-                reader.readLong(),
-                reader.readString(),
-                reader.readLong(),
-                reader.readBoolean(),
-                reader.readBoolean(),
-                reader.readInt(),
-                // The status of release 0.2.0 ends here.
-                reader.getRemaining() > 0 ? reader.readList(ByteReader::readString) : List.of());
+                sales,
+                isComplete,
+                isDiskStalled,
+                certificateExpiryMillis,
+                version,
+                residentBytes,
+                isStale,
+                isAtMemoryLimit,
+                fullPartitionCount,
+                warnings);
     }
 
     void encode(ByteWriter writer) {
-        writer.writeEnum(sales).writeBoolean(isComplete).writeBoolean(isDiskStalled);
+        sales.encode(writer);
+        writer.writeBoolean(isComplete).writeBoolean(isDiskStalled);
         writer.writeLong(certificateExpiryMillis).writeString(version).writeLong(residentBytes);
         writer.writeBoolean(isStale).writeBoolean(isAtMemoryLimit).writeInt(fullPartitionCount);
         writer.writeList(warnings, (warning, output) -> output.writeString(warning));
+        writer.writeBoolean(sales == SalesState.CLOCK_UNSYNCHRONIZED);
     }
 }

@@ -1,8 +1,12 @@
 package io.cinnabar.protocol.admin;
 
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import java.util.List;
+
 /**
  * Whether a replica accepts and completes sales, and if not, why. The constants are in order from the most service to
- * the least, and their ordinals are sent.
+ * the least.
  */
 public enum SalesState {
     RUNNING("commands are accepted and applied"),
@@ -11,6 +15,8 @@ public enum SalesState {
     DISK_FULL("the disk is almost full; reads work"),
     CERTIFICATE_EXPIRED("a certificate has expired, so clients that check it cannot connect"),
     OVERLOADED("execution lags behind the log"),
+    CLOCK_UNSYNCHRONIZED(
+            "the wall clocks disagree about the length of an outage; correct them, or start the replicas that are down"),
     STALLED("there is a leader, but no log entry is being committed and applied"),
     NO_LEADER("there is no leader"),
     RECOVERING("recovery has not finished"),
@@ -18,10 +24,32 @@ public enum SalesState {
     /** Only of a cluster: the observer reaches no majority, and no replica that sells. */
     UNREACHABLE("no majority of the replicas answers");
 
+    /** The constants by the index that is sent. A client fails on an unknown index, so none may be added. */
+    private static final List<SalesState> WIRE_VALUES = List.of(
+            RUNNING,
+            MEMORY_FULL,
+            DISK_FULL,
+            CERTIFICATE_EXPIRED,
+            OVERLOADED,
+            STALLED,
+            NO_LEADER,
+            RECOVERING,
+            DRAINING,
+            UNREACHABLE);
+
     private final String description;
 
     SalesState(String description) {
         this.description = description;
+    }
+
+    static SalesState decode(ByteReader reader) {
+        return reader.readEnum(WIRE_VALUES.toArray(new SalesState[0]));
+    }
+
+    /** Writes {@link #CLOCK_UNSYNCHRONIZED} as {@link #STALLED}, of which it is a case. */
+    void encode(ByteWriter writer) {
+        writer.writeByte(WIRE_VALUES.indexOf(this == CLOCK_UNSYNCHRONIZED ? STALLED : this));
     }
 
     public String getDescription() {

@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HealthTests {
     private static final Instant NOW = Instant.parse("2040-01-01T00:00:00Z");
@@ -44,6 +46,17 @@ class HealthTests {
         assertThat(currentBytes).startsWith(earlierBytes);
         assertThat(ReplicaStatus.decode(new ByteReader(currentBytes))).isEqualTo(status);
         assertThat(ReplicaStatus.decode(new ByteReader(earlierBytes))).isEqualTo(status);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OVERLOADED, 4", "CLOCK_UNSYNCHRONIZED, 5", "STALLED, 5", "NO_LEADER, 6", "DRAINING, 8"})
+    void salesStateIsSentAsAnIndexThatEveryClientKnows(SalesState sales, byte expectedIndex) {
+        ByteWriter writer = new ByteWriter();
+        createHealth(sales, false).encode(writer);
+        byte[] bytes = writer.finish();
+
+        assertThat(bytes[0]).isEqualTo(expectedIndex);
+        assertThat(ReplicaHealth.decode(new ByteReader(bytes)).sales()).isEqualTo(sales);
     }
 
     @Test

@@ -12,9 +12,11 @@ import io.cinnabar.replica.RaftEffects;
 import io.cinnabar.replica.maintenance.MemoryMonitor;
 import io.cinnabar.replica.maintenance.MemoryPressure;
 import io.cinnabar.replica.request.RequestPath;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -112,6 +114,13 @@ public final class HealthMonitor {
                 warnings);
     }
 
+    /** Every replica names its own clock, so the cluster's status lists them all. */
+    public @Nullable String findClockWarning() {
+        return requests.getRefusal() == Refusal.CLOCK_UNSYNCHRONIZED
+                ? "Its wall clock shows %s.".formatted(Instant.ofEpochSecond(wallClock.getAsLong() / 1_000))
+                : null;
+    }
+
     private SalesState computeSalesState() {
         Refusal refusal = requests.getRefusal();
         if (wallClock.getAsLong() > certificateExpiryMillis.getAsLong()) {
@@ -119,6 +128,8 @@ public final class HealthMonitor {
             return SalesState.CERTIFICATE_EXPIRED;
         } else if (refusal == Refusal.NO_LEADER) {
             return SalesState.NO_LEADER;
+        } else if (refusal == Refusal.CLOCK_UNSYNCHRONIZED) {
+            return SalesState.CLOCK_UNSYNCHRONIZED;
         } else if (refusal == Refusal.DRAINING) {
             return SalesState.DRAINING;
         } else if (refusal != null && refusal != Refusal.OVERLOADED) {

@@ -215,6 +215,7 @@ class ForcedVoteScenarioTests {
             SimulatedMachine forced = scenario.getLeader();
             SimulatedMachine lagging = scenario.listFollowers().getFirst();
             SimulatedMachine holder = scenario.listFollowers().getLast();
+            waitUntilAllCommitsAreStored(scenario);
             scenario.getMachines().forEach(SimulatedMachine::kill);
             forced.getDisk().erase();
             holder.getDisk().erase();
@@ -243,6 +244,7 @@ class ForcedVoteScenarioTests {
             SimulatedMachine forced = scenario.getLeader();
             SimulatedMachine lagging = scenario.listFollowers().getFirst();
             SimulatedMachine holder = scenario.listFollowers().getLast();
+            waitUntilAllCommitsAreStored(scenario);
             scenario.getMachines().forEach(SimulatedMachine::kill);
             forced.getDisk().erase();
             holder.getDisk().erase();
@@ -328,5 +330,14 @@ class ForcedVoteScenarioTests {
 
             scenario.checkPurchased(purchase);
         }
+    }
+
+    /** Leaves the last committed entry time to reach every disk, so that any one disk holds the whole log. */
+    private static void waitUntilAllCommitsAreStored(Scenario scenario) {
+        long lastIndex;
+        do {
+            lastIndex = scenario.getLastIndex();
+            scenario.runMillis(30);
+        } while (scenario.getLastIndex() != lastIndex);
     }
 }

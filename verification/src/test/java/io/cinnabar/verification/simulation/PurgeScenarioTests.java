@@ -51,6 +51,8 @@ class PurgeScenarioTests {
                 3,
                 new TestProfile()
                         .setPurgeMillis(PURGE_MILLIS)
+                        // The leader's tail holds the whole log, so the subject stores it instead of skipping.
+                        .setCacheKib(1024)
                         .setRoute(RouteChoice.REPLAY)
                         .setMaxBacklogEntries(20))) {
             Command.Buy erased = scenario.buySeat(scenario.getLeader(), 0);

@@ -1,6 +1,7 @@
 package io.cinnabar.verification.simulation.client;
 
 import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.storage.EntryType;
@@ -121,6 +122,19 @@ public final class ProgressChecker {
                     "replicaId=%d %s after %d s without new faults:%s",
                     machine.getId(), problem, TIMEOUT_NANOS / EventQueue.SECOND, cluster.describeReplicas());
         }
+        correctClocksIfRequested(machine);
         context.events().runFor(POLL_NANOS);
+    }
+
+    /** Does what the status asks of the operator. A leader that reaches every replica must need no correction. */
+    private void correctClocksIfRequested(SimulatedMachine machine) {
+        if (isClockUnsynchronized(machine)
+                && !cluster.getMachines().stream().allMatch(ProgressChecker::isClockUnsynchronized)) {
+            cluster.getMachines().forEach(member -> member.setWallOffsetMillis(0));
+        }
+    }
+
+    private static boolean isClockUnsynchronized(SimulatedMachine machine) {
+        return machine.isResponsive() && machine.getStatus().health().sales() == SalesState.CLOCK_UNSYNCHRONIZED;
     }
 }
