@@ -84,7 +84,10 @@ public final class PayloadDistributor {
 
     void tick(long nowNanos) {
         for (PayloadPath path : paths) {
-            if (path.tick(nowNanos)) {
+            // While every path is congested, a resend has no faster route, and would make the other paths time out too.
+            if (path.tick(nowNanos)
+                    && (path.isQueueExcessive(nowNanos)
+                            || !paths.stream().allMatch(other -> other.isCongested(nowNanos)))) {
                 bypassPeer(path);
             }
         }

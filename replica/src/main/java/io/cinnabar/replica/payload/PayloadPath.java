@@ -39,6 +39,7 @@ final class PayloadPath {
 
     private boolean isResponsive = true;
     private long abandonNanos;
+    private long reportDeadlineNanos = Long.MIN_VALUE;
 
     PayloadPath(int peerId, int replicaCount) {
         this.peerId = peerId;
@@ -89,6 +90,7 @@ final class PayloadPath {
             return; // The report is for an earlier process.
         }
         isResponsive = true;
+        reportDeadlineNanos = nowNanos + getTimeoutNanos();
         long sampleNanos = Math.clamp(nowNanos - report.sendNanos(), 0, MAX_ROUND_TRIP_NANOS);
         roundTripNanos += (sampleNanos - roundTripNanos) / ROUND_TRIP_SAMPLE_COUNT;
         for (int index = 0; index < relayBacklogs.length; index++) {
@@ -106,8 +108,20 @@ final class PayloadPath {
     /** Returns whether the oldest proposal in flight has timed out. */
     boolean tick(long nowNanos) {
         isResponsive |= inFlight.isEmpty() && nowNanos - abandonNanos > RETRY_DELAY_NANOS;
-        return !inFlight.isEmpty()
-                && nowNanos - inFlight.getFirst().sendNanos() > MIN_TIMEOUT_NANOS + 2 * roundTripNanos;
+        return !inFlight.isEmpty() && nowNanos - inFlight.getFirst().sendNanos() > getTimeoutNanos();
+    }
+
+    /** Returns whether the peer keeps reporting deliveries, but the window is full. */
+    boolean isCongested(long nowNanos) {
+        return nowNanos <= reportDeadlineNanos && !isOpen();
+    }
+
+    private long getTimeoutNanos() {
+        return MIN_TIMEOUT_NANOS + 2 * roundTripNanos;
+    }
+
+    boolean isQueueExcessive(long nowNanos) {
+        return nowNanos - inFlight.getFirst().sendNanos() > MIN_TIMEOUT_NANOS + 2 * MAX_ROUND_TRIP_NANOS;
     }
 
     /** Closes the window until the peer answers again, and returns the proposals that it may not have received. */
