@@ -135,6 +135,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
             ReplicaObserver observer) {
         Replica replica = new Replica(environment, settings, storage, observer);
         replica.registerComponents();
+        replica.maintenance.getDiskMonitor().measureInitialSpace();
         replica.state.preloadCheckpoint();
         replica.core.execute(() -> {
             replica.tickRaft(environment.getNanos());

@@ -71,6 +71,11 @@ public final class DiskMonitor {
                 });
     }
 
+    /** Blocks. It precedes the core thread's first task, so that a fast transfer does not take the disk as unlimited. */
+    public void measureInitialSpace() {
+        reportSpace(environment.fileSystem().getFreeBytes(), storage.log().getDiskBytes());
+    }
+
     /** @param mayScrub false while the replica catches up */
     void tick(long nowNanos, boolean mayScrub) {
         if (mayScrub) {
@@ -116,10 +121,14 @@ public final class DiskMonitor {
         long measuredBytes = environment.fileSystem().getFreeBytes();
         long logBytes = storage.log().getDiskBytes();
         core.execute(() -> {
-            freeBytes = measuredBytes;
-            spaceListener.onMeasured(measuredBytes, logBytes);
+            reportSpace(measuredBytes, logBytes);
             isStepRunning = false;
         });
+    }
+
+    private void reportSpace(long measuredBytes, long logBytes) {
+        freeBytes = measuredBytes;
+        spaceListener.onMeasured(measuredBytes, logBytes);
     }
 
     private void onDamage(DamagedFileException damage) {
