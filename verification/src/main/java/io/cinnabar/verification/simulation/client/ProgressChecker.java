@@ -31,8 +31,10 @@ public final class ProgressChecker {
     private final long endNanos;
 
     private final long retryNanos;
+    private final boolean mayCorrectClocks;
 
-    private ProgressChecker(SimulatedCluster cluster, long retryNanos) {
+    private ProgressChecker(SimulatedCluster cluster, List<SimulatedMachine> machines, long retryNanos) {
+        mayCorrectClocks = machines.size() < cluster.getMachines().size();
         this.retryNanos = retryNanos;
         this.cluster = cluster;
         context = cluster.getContext();
@@ -41,7 +43,7 @@ public final class ProgressChecker {
 
     /** Waits until each of {@code machines} has answered a command and a read, votes, and has the oracle's digest. */
     public static void checkProgress(SimulatedCluster cluster, List<SimulatedMachine> machines) {
-        ProgressChecker checker = new ProgressChecker(cluster, RETRY_NANOS);
+        ProgressChecker checker = new ProgressChecker(cluster, machines, RETRY_NANOS);
         machines.forEach(machine -> checker.checkRequests(() -> machine));
         checker.checkDigests(machines);
     }
@@ -60,7 +62,7 @@ public final class ProgressChecker {
     /** Waits until one of {@code machines}, whose disks and links may be slow, has answered a command and a read. */
     public static void checkSales(SimulatedCluster cluster, List<SimulatedMachine> machines) {
         waitForBacklog(cluster.getContext());
-        ProgressChecker checker = new ProgressChecker(cluster, SLOW_RETRY_NANOS);
+        ProgressChecker checker = new ProgressChecker(cluster, machines, SLOW_RETRY_NANOS);
         checker.checkRequests(() -> checker.context.drawElement(machines));
     }
 
@@ -126,15 +128,12 @@ public final class ProgressChecker {
         context.events().runFor(POLL_NANOS);
     }
 
-    /** Does what the status asks of the operator. A leader that reaches every replica must need no correction. */
+    /** Does what the status asks of the operator. A cluster without a failed replica must need no correction. */
     private void correctClocksIfRequested(SimulatedMachine machine) {
-        if (isClockUnsynchronized(machine)
-                && !cluster.getMachines().stream().allMatch(ProgressChecker::isClockUnsynchronized)) {
+        if (mayCorrectClocks
+                && machine.isResponsive()
+                && machine.getStatus().health().sales() == SalesState.CLOCK_UNSYNCHRONIZED) {
             cluster.getMachines().forEach(member -> member.setWallOffsetMillis(0));
         }
-    }
-
-    private static boolean isClockUnsynchronized(SimulatedMachine machine) {
-        return machine.isResponsive() && machine.getStatus().health().sales() == SalesState.CLOCK_UNSYNCHRONIZED;
     }
 }
