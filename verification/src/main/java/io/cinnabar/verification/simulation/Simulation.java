@@ -96,7 +96,7 @@ public final class Simulation {
         if (context.drawChance(0.3)) {
             List<SimulatedMachine> intact = new PersistentFaults(cluster).injectFaults(faults.countSpareReplicas());
             context.events().runFor(3 * EventQueue.SECOND);
-            ProgressChecker.checkCommits(cluster);
+            ProgressChecker.checkCommits(cluster, intact);
             clients.forEach(SimulatedClient::stop); // Slow disks and links need not sustain the load.
             ProgressChecker.checkSales(cluster, intact);
         }

@@ -49,13 +49,17 @@ public final class ProgressChecker {
     }
 
     /** Waits until the log has grown, which it must also under a load that delays every new request for long. */
-    public static void checkCommits(SimulatedCluster cluster) {
+    public static void checkCommits(SimulatedCluster cluster, List<SimulatedMachine> machines) {
+        ProgressChecker checker = new ProgressChecker(cluster, machines, RETRY_NANOS);
         SimulationContext context = cluster.getContext();
         long endIndex = context.oracle().getLastIndex() + MIN_COMMIT_COUNT;
-        if (!context.events().runUntil(() -> context.oracle().getLastIndex() >= endIndex, TIMEOUT_NANOS)) {
-            throw Invariant.PROGRESS.createViolation(
-                    "index=%d is not committed after %d s without new faults:%s",
-                    endIndex, TIMEOUT_NANOS / EventQueue.SECOND, cluster.describeReplicas());
+        while (!context.events().runUntil(() -> context.oracle().getLastIndex() >= endIndex, RETRY_NANOS)) {
+            if (context.events().getNanos() >= checker.endNanos) {
+                throw Invariant.PROGRESS.createViolation(
+                        "index=%d is not committed after %d s without new faults:%s",
+                        endIndex, TIMEOUT_NANOS / EventQueue.SECOND, cluster.describeReplicas());
+            }
+            machines.forEach(checker::correctClocksIfRequested);
         }
     }
 
