@@ -47,6 +47,14 @@ public final class CommandBatch {
         return FormatVersion.unpackVersion(Bytes.getInt(payload, COUNT_OFFSET));
     }
 
+    /** Returns the same commands, packed or not, as a new payload of their origin. */
+    public static byte[] copyWithVersion(byte[] payload, long sequence, int formatVersion) {
+        byte[] copy = payload.clone();
+        Bytes.putLong(copy, SEQUENCE_OFFSET, sequence);
+        Bytes.putInt(copy, COUNT_OFFSET, FormatVersion.pack(formatVersion, getCount(payload)));
+        return copy;
+    }
+
     /** Passes each envelope of a valid payload, packed or not, to {@code consumer} as an array and an offset. */
     public static void forEachCommand(byte[] payload, ObjIntConsumer<byte[]> consumer) {
         byte[] batch = PayloadCodec.unpack(payload);
@@ -67,16 +75,13 @@ public final class CommandBatch {
         CallerRuns.decode(payload, offset, count);
     }
 
-    /** Checks the payload's length and its format version. */
+    /** Checks the payload's length, and that this release has its format version. */
     public static void validateHeader(byte[] payload) {
         if (payload.length < HEADER_BYTES || payload.length > LogEntry.MAX_PAYLOAD_BYTES) {
             throw new MalformedMessageException("payload length=%d is outside %d..%d"
                     .formatted(payload.length, HEADER_BYTES, LogEntry.MAX_PAYLOAD_BYTES));
         }
-        if (getFormatVersion(payload) != FormatVersion.CURRENT) {
-            throw new MalformedMessageException("a new entry has formatVersion=%d, expected %d"
-                    .formatted(getFormatVersion(payload), FormatVersion.CURRENT));
-        }
+        getFormatVersion(payload);
     }
 
     /** Merges runs of envelopes into payloads. Reusable; not thread-safe. */
@@ -124,13 +129,21 @@ public final class CommandBatch {
             return count - envelopeCount;
         }
 
-        /** Returns the payload, and empties this builder. */
         public byte[] build(long origin, long sequence) {
+<<<<<<< HEAD
             byte[] payload = writer.writeBytes(callerRuns.getArray(), 0, callerRuns.getLength())
                     .toByteArray();
+=======
+            return build(origin, sequence, FormatVersion.CURRENT);
+        }
+
+        /** Returns the payload, and empties this builder. */
+        public byte[] build(long origin, long sequence, int formatVersion) {
+            byte[] payload = writer.toByteArray();
+>>>>>>> 9647569c (Exchange ranges of format versions in hellos)
             Bytes.putLong(payload, 0, origin);
             Bytes.putLong(payload, SEQUENCE_OFFSET, sequence);
-            Bytes.putInt(payload, COUNT_OFFSET, FormatVersion.pack(count));
+            Bytes.putInt(payload, COUNT_OFFSET, FormatVersion.pack(formatVersion, count));
             writer.truncate(HEADER_BYTES);
             callerRuns.truncate(0);
             callerName = "";

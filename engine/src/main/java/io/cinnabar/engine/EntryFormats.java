@@ -1,5 +1,6 @@
 package io.cinnabar.engine;
 
+import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 
 /** The {@link FormatVersion} of a log entry of any type. */
@@ -10,9 +11,13 @@ public final class EntryFormats {
     private EntryFormats() {}
 
     public static int getVersion(LogEntry entry) {
-        return switch (entry.type()) {
-            case COMMANDS -> CommandBatch.getFormatVersion(entry.payload());
-            case SWEEP -> SweepEntry.getFormatVersion(entry.payload());
+        return getVersion(entry.type(), entry.payload());
+    }
+
+    public static int getVersion(EntryType type, byte[] payload) {
+        return switch (type) {
+            case COMMANDS -> CommandBatch.getFormatVersion(payload);
+            case SWEEP -> SweepEntry.getFormatVersion(payload);
             default -> NO_VERSION;
         };
     }

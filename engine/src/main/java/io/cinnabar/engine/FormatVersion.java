@@ -1,6 +1,7 @@
 package io.cinnabar.engine;
 
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.SoftwareVersion;
 
 /**
  * The version of the state's format and rules. Each COMMANDS and SWEEP entry names the one that it follows, so an old log
@@ -28,7 +29,8 @@ public final class FormatVersion {
     /** Release 0.3.0. */
     public static final int V7 = 7;
 
-    public static final int CURRENT = V7;
+    /** The last version of this release. A replica writes that of its cluster, which is lower during an upgrade. */
+    public static final int CURRENT = SoftwareVersion.FORMAT_VERSIONS.max();
 
     private static final int VALUE_BITS = 16;
 
@@ -40,8 +42,8 @@ public final class FormatVersion {
     }
 
     /** Returns the i32 field of an entry's payload with a u16 value, and above it the version minus 1. */
-    static int pack(int value) {
-        return (CURRENT - V1) << VALUE_BITS | value;
+    static int pack(int version, int value) {
+        return (version - V1) << VALUE_BITS | value;
     }
 
     static int unpackValue(int field) {

@@ -14,18 +14,21 @@ public final class SweepEntry {
     private SweepEntry() {}
 
     public static byte[] encode(int partitionNumber) {
+        return encode(partitionNumber, FormatVersion.CURRENT);
+    }
+
+    public static byte[] encode(int partitionNumber, int formatVersion) {
         return new ByteWriter(Integer.BYTES)
-                .writeInt(FormatVersion.pack(Objects.checkIndex(partitionNumber, Partition.COUNT)))
+                .writeInt(FormatVersion.pack(formatVersion, Objects.checkIndex(partitionNumber, Partition.COUNT)))
                 .finish();
     }
 
     /** Throws {@link MalformedMessageException} unless {@link #encode} can return {@code payload}. */
     public static void validate(byte[] payload) {
-        if (payload.length != Integer.BYTES
-                || getFormatVersion(payload) != FormatVersion.CURRENT
-                || FormatVersion.unpackValue(Bytes.getInt(payload, 0)) >= Partition.COUNT) {
-            throw new MalformedMessageException("a sweep must name one partition and the current format version");
+        if (payload.length != Integer.BYTES || FormatVersion.unpackValue(Bytes.getInt(payload, 0)) >= Partition.COUNT) {
+            throw new MalformedMessageException("a sweep must name one partition and a format version");
         }
+        getFormatVersion(payload);
     }
 
     public static int getPartitionNumber(byte[] payload) {

@@ -1,12 +1,15 @@
 package io.cinnabar.transport;
 
+import static io.cinnabar.protocol.SoftwareVersion.FORMAT_VERSIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
 import io.cinnabar.protocol.wire.Frame;
@@ -220,12 +223,13 @@ final class PeerTransportTests {
         Replica first = startReplica(1, PeerSettings.DEFAULT);
         UUID clusterId = cluster.configuration.clusterId();
         Map<PeerHello, Code> expectedCodes = Map.of(
-                new PeerHello(UUID.randomUUID(), 2, 1, 0, 7, cluster.listMembers()), Code.WRONG_CLUSTER,
-                new PeerHello(clusterId, 2, 1, 0, 7, List.of()), Code.MALFORMED,
-                new PeerHello(clusterId, 2, 3, 0, 7, cluster.listMembers()), Code.MALFORMED,
-                new PeerHello(clusterId, 1, 1, 0, 7, cluster.listMembers()), Code.MALFORMED,
-                new PeerHello(clusterId, 4, 1, 0, 7, cluster.listMembers()), Code.MALFORMED,
-                new PeerHello(clusterId, 2, 1, 200, 7, cluster.listMembers()), Code.MALFORMED);
+                new PeerHello(UUID.randomUUID(), 2, 1, 0, 7, cluster.listMembers(), FORMAT_VERSIONS),
+                        Code.WRONG_CLUSTER,
+                new PeerHello(clusterId, 2, 1, 0, 7, List.of(), FORMAT_VERSIONS), Code.MALFORMED,
+                new PeerHello(clusterId, 2, 3, 0, 7, cluster.listMembers(), FORMAT_VERSIONS), Code.MALFORMED,
+                new PeerHello(clusterId, 1, 1, 0, 7, cluster.listMembers(), FORMAT_VERSIONS), Code.MALFORMED,
+                new PeerHello(clusterId, 4, 1, 0, 7, cluster.listMembers(), FORMAT_VERSIONS), Code.MALFORMED,
+                new PeerHello(clusterId, 2, 1, 200, 7, cluster.listMembers(), FORMAT_VERSIONS), Code.MALFORMED);
         for (Map.Entry<PeerHello, Code> expected : expectedCodes.entrySet()) {
             assertThat(sendHello(expected.getKey()).readError().code()).isEqualTo(expected.getValue());
         }
@@ -247,17 +251,56 @@ final class PeerTransportTests {
         List<Member> members = new ArrayList<>(cluster.listMembers());
         members.set(2, new Member(9, members.get(2).address()));
 
-        sendHello(new PeerHello(cluster.configuration.clusterId(), 3, 1, 0, 8, members));
+        sendHello(new PeerHello(cluster.configuration.clusterId(), 3, 1, 0, 8, members, FORMAT_VERSIONS));
         Runnable storeTask = storeTasks.take();
         transport.sendControl(2, new byte[] {42});
 
         assertThat(PeerHello.decode(second.readFrame().payload()).members()).isEqualTo(members);
         // A second change is written after the message was submitted, so it shows that the message still waits.
         members.set(2, new Member(10, members.get(2).address()));
-        sendHello(new PeerHello(cluster.configuration.clusterId(), 3, 1, 0, 9, members));
+        sendHello(new PeerHello(cluster.configuration.clusterId(), 3, 1, 0, 9, members, FORMAT_VERSIONS));
         assertThat(second.readFrame().type()).isEqualTo(FrameType.PEER_HELLO);
         storeTask.run();
         assertThat(second.readFrame().payload()).containsExactly(42);
+    }
+
+    @Test
+    void storesAHigherVersionAndAnnouncesItAheadOfTheNextMessage() throws Exception {
+        cluster = new TestCluster(directory, 3, false);
+        int oldVersion = FORMAT_VERSIONS.max();
+        VersionRange finalized = new VersionRange(oldVersion + 1, oldVersion + 1);
+        BlockingQueue<Integer> storedVersions = new LinkedBlockingQueue<>();
+        Replica replica = startWithVersion(
+                new ClusterVersion(new VersionRange(oldVersion, finalized.max()), storedVersions::add));
+        RawConnection second = openLane(Lane.CONTROL_INDEX, 7);
+        await().until(() -> replica.listener().connectedPeers.contains(2));
+        assertThat(storedVersions).isEmpty();
+
+        sendHello(new PeerHello(cluster.configuration.clusterId(), 3, 1, 0, 8, cluster.listMembers(), finalized))
+                .readFrame();
+        replica.transport().sendControl(2, new byte[] {42});
+
+        assertThat(storedVersions).containsExactly(finalized.max());
+        assertThat(PeerHello.decode(second.readFrame().payload()).versions()).isEqualTo(finalized);
+    }
+
+    @Test
+    void closesAConnectionWhosePeerMovesToAVersionThatTheReleaseLacks() throws Exception {
+        cluster = new TestCluster(directory, 3, false);
+        Replica replica = startWithVersion(ClusterVersion.createUnstored());
+        RawConnection second = openLane(Lane.CONTROL_INDEX, 7);
+        await().until(() -> replica.listener().connectedPeers.contains(2));
+        VersionRange finalized = new VersionRange(FORMAT_VERSIONS.max() + 1, FORMAT_VERSIONS.max() + 1);
+
+        second.sendFrame(
+                FrameType.PEER_HELLO,
+                0,
+                new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 7, cluster.listMembers(), finalized)
+                        .encode());
+        second.sendFrame(FrameType.PEER_MESSAGE, 0, new byte[] {42});
+
+        await().until(() -> !replica.listener().connectedPeers.contains(2));
+        assertThat(replica.listener().controlMessages).isEmpty();
     }
 
     @Test
@@ -267,12 +310,13 @@ final class PeerTransportTests {
         ProcessClaim claim = ProcessClaim.NONE.resume(7);
         List<Member> members = new ArrayList<>(cluster.listMembers());
         members.set(1, members.get(1).withClaim(claim));
-        PeerHello originalHello = new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 7, members);
+        PeerHello originalHello =
+                new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 7, members, FORMAT_VERSIONS);
         sendHello(originalHello);
         await().until(() -> replica.listener().connectedPeers.contains(2));
 
         members.set(1, members.get(1).withClaim(claim.takeOver(8, 0)));
-        sendHello(new PeerHello(cluster.configuration.clusterId(), 3, 1, 0, 9, members));
+        sendHello(new PeerHello(cluster.configuration.clusterId(), 3, 1, 0, 9, members, FORMAT_VERSIONS));
 
         await().until(() -> !replica.listener().connectedPeers.contains(2));
         RawConnection refused = sendHello(originalHello);
@@ -286,9 +330,11 @@ final class PeerTransportTests {
         Replica replica = startReplica(1, createSettings(MEBIBYTE, Duration.ofMinutes(10)));
         List<Member> members = new ArrayList<>(cluster.listMembers());
         members.set(1, members.get(1).withClaim(ProcessClaim.NONE.resume(7)));
-        RawConnection original = sendHello(new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 7, members));
+        RawConnection original =
+                sendHello(new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 7, members, FORMAT_VERSIONS));
         await().until(() -> replica.listener().connectedPeers.contains(2));
-        PeerHello duplicateHello = new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 8, members);
+        PeerHello duplicateHello =
+                new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 8, members, FORMAT_VERSIONS);
 
         assertThat(sendHello(duplicateHello).readError().message()).contains("run only one");
 
@@ -344,6 +390,15 @@ final class PeerTransportTests {
         return replicas;
     }
 
+    private Replica startWithVersion(ClusterVersion version) throws IOException {
+        RecordingListener listener = new RecordingListener();
+        MemberTable members =
+                new MemberTable(cluster.configuration, 1, 0, new byte[0], _ -> {}, Runnable::run, 1, () -> 0, version);
+        return new Replica(
+                cluster.startTransport(1, createSettings(MEBIBYTE, Duration.ofMinutes(10)), listener, members),
+                listener);
+    }
+
     private Replica startReplica(int replicaId, PeerSettings settings) throws IOException {
         RecordingListener listener = new RecordingListener();
         return new Replica(cluster.startTransport(replicaId, settings, listener), listener);
@@ -351,8 +406,8 @@ final class PeerTransportTests {
 
     /** Connects to replica 1 as replica 2. */
     private RawConnection openLane(int laneIndex, long processId) throws IOException {
-        RawConnection connection = sendHello(
-                new PeerHello(cluster.configuration.clusterId(), 2, 1, laneIndex, processId, cluster.listMembers()));
+        RawConnection connection = sendHello(new PeerHello(
+                cluster.configuration.clusterId(), 2, 1, laneIndex, processId, cluster.listMembers(), FORMAT_VERSIONS));
         assertThat(connection.readFrame().type()).isEqualTo(FrameType.PEER_HELLO);
         return connection;
     }

@@ -114,7 +114,7 @@ final class Lane {
                 if (connection.isFenced()) {
                     closeConnection(connection, PeerConnection.FENCED_REASON);
                 } else {
-                    connection.announceMembers();
+                    connection.announceChanges();
                 }
             }
             writeAwaitingMessages();
@@ -190,7 +190,7 @@ final class Lane {
         if (connection == null || !transport.getMemberTable().isDurable()) {
             return;
         }
-        connection.announceMembers();
+        connection.announceChanges();
         for (byte[][] parts : awaitingConnection) {
             connection.writeFrame(FrameType.PEER_MESSAGE, 0, parts);
             queuedBytes.addAndGet(-Bytes.sumLengths(parts));

@@ -2,6 +2,7 @@ package io.cinnabar.transport;
 
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
@@ -35,6 +36,7 @@ public final class MemberTable {
     private final Executor background;
     private final long processId;
     private final LongSupplier wallClock;
+    private final ClusterVersion version;
     private final Object storeLock = new Object();
     private volatile List<Member> members;
     private volatile boolean isDurable = true;
@@ -66,7 +68,29 @@ public final class MemberTable {
                 store,
                 background,
                 ThreadLocalRandom.current().nextLong(),
-                System::currentTimeMillis);
+                System::currentTimeMillis,
+                ClusterVersion.createUnstored());
+    }
+
+    public MemberTable(
+            ClusterConfiguration configuration,
+            int replicaId,
+            long generation,
+            byte[] stored,
+            Consumer<byte[]> store,
+            Executor background,
+            long processId,
+            LongSupplier wallClock) {
+        this(
+                configuration,
+                replicaId,
+                generation,
+                stored,
+                store,
+                background,
+                processId,
+                wallClock,
+                ClusterVersion.createUnstored());
     }
 
     /**
@@ -85,7 +109,9 @@ public final class MemberTable {
             Consumer<byte[]> store,
             Executor background,
             long processId,
-            LongSupplier wallClock) {
+            LongSupplier wallClock,
+            ClusterVersion version) {
+        this.version = version;
         this.processId = processId;
         this.wallClock = wallClock;
         this.configuration = configuration;
@@ -117,13 +143,19 @@ public final class MemberTable {
                 .toList();
     }
 
-    /** Returns the same list until a member changes. */
     List<Member> getMembers() {
         return members;
     }
 
+    /** Returns whether {@code hello}, which this table created, still has its members and versions. */
+    @SuppressWarnings("ReferenceEquality") // Precedes every message, and each change replaces the object.
+    boolean isCurrent(PeerHello hello) {
+        return hello.members() == members && hello.versions() == version.getRange();
+    }
+
     public PeerHello createHello(int peerId, int laneIndex) {
-        return new PeerHello(configuration.clusterId(), replicaId, peerId, laneIndex, processId, members);
+        return new PeerHello(
+                configuration.clusterId(), replicaId, peerId, laneIndex, processId, members, version.getRange());
     }
 
     /** Returns whether the table's generations and epochs, and the own claim, would survive a restart. */
@@ -208,11 +240,23 @@ public final class MemberTable {
     }
 
     /**
-     * Is {@link #mergeMembers} for a peer whose claim, if it has one, is the highest.
+     * Adopts the members and the version of an authenticated peer. A higher version blocks for one synced write.
      *
-     * @throws ConnectionException if the process or machine at either end has a successor
+     * @throws ConnectionException if the process or machine at either end has a successor, or a release that is too old
      */
-    public synchronized void acceptHello(PeerHello hello) {
+    public void acceptHello(PeerHello hello) {
+        if (!hello.versions().overlaps(version.getRange())) {
+            throw new ConnectionException(
+                    Code.UNSUPPORTED_VERSION,
+                    "replicaId=%d runs at format versions=%s, but replicaId=%d at versions=%s; install the later release on both"
+                            .formatted(hello.senderId(), hello.versions(), replicaId, version.getRange()));
+        }
+        acceptMembers(hello);
+        version.raiseTo(hello.versions().min());
+    }
+
+    /** Is {@link #mergeMembers} for a peer whose claim, if it has one, is the highest. */
+    private synchronized void acceptMembers(PeerHello hello) {
         validateMembers(hello.members());
         if (isSuperseded(hello)) {
             String message = "replicaId=%d at address=%s was superseded by a later process, at address=%s"

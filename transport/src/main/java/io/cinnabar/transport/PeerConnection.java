@@ -5,12 +5,10 @@ import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.FrameType;
-import io.cinnabar.protocol.wire.Member;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +33,7 @@ final class PeerConnection extends FramedConnection {
     /** The last one that was accepted. */
     private @Nullable PeerHello peerHello;
 
-    private List<Member> announcedMembers = List.of();
+    private @Nullable PeerHello sentHello;
 
     /** Counts ticks and not time, so that a process that was paused does not take its own pause for silence. */
     private int silentTickCount;
@@ -64,10 +62,9 @@ final class PeerConnection extends FramedConnection {
         return peerHello != null && transport.getMemberTable().isFenced(peerHello);
     }
 
-    /** Repeats the hello if a member has changed since the last one. */
-    @SuppressWarnings("ReferenceEquality") // Precedes every message, and the table replaces its list on each change.
-    void announceMembers() {
-        if (lane != null && announcedMembers != transport.getMemberTable().getMembers()) {
+    /** Repeats the hello if a member or the version has changed since the last one. */
+    void announceChanges() {
+        if (lane != null && (sentHello == null || !transport.getMemberTable().isCurrent(sentHello))) {
             sendHello(lane);
         }
     }
@@ -149,7 +146,7 @@ final class PeerConnection extends FramedConnection {
 
     private void sendHello(Lane target) {
         PeerHello hello = transport.createHello(target.peer.id, target.index);
-        announcedMembers = hello.members();
+        sentHello = hello;
         writeFrame(FrameType.PEER_HELLO, 0, hello.encode());
     }
 
@@ -183,7 +180,7 @@ final class PeerConnection extends FramedConnection {
         silentTickCount = 0;
         setFrameLimits(PeerTransport.MAX_MESSAGE_BYTES, PeerTransport.MAX_MESSAGE_BYTES);
         target.addConnection(this);
-        announceMembers();
+        announceChanges();
     }
 
     private void startTicker() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.wire.Member;
@@ -162,7 +163,15 @@ final class MemberTableTests {
             processId = --lastProcessId;
             supersessionCount = 0;
             table = new MemberTable(
-                    CLUSTER, replicaId, 0, content, bytes -> content = bytes, Runnable::run, processId, () -> 0);
+                    CLUSTER,
+                    replicaId,
+                    0,
+                    content,
+                    bytes -> content = bytes,
+                    Runnable::run,
+                    processId,
+                    () -> 0,
+                    ClusterVersion.createUnstored());
             table.setListeners(() -> {}, () -> supersessionCount++);
             table.claimReplicaId(kind);
             return this;

@@ -17,7 +17,7 @@ import io.cinnabar.protocol.MalformedMessageException;
 public final class Frame {
     public static final int VERSION = 1;
 
-    /** Of the protocol between replicas. Those of different versions cannot execute each other's entries. */
+    /** Of a {@link PeerHello}. Changing it ends rolling upgrades, so other messages follow the hello's versions. */
     public static final int PEER_VERSION = 7;
 
     public static final int HEADER_BYTES = 9;

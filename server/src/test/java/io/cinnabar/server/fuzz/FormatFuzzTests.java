@@ -1,5 +1,6 @@
 package io.cinnabar.server.fuzz;
 
+import static io.cinnabar.protocol.SoftwareVersion.FORMAT_VERSIONS;
 import static io.cinnabar.server.fuzz.Fuzzer.fuzzParser;
 import static io.cinnabar.server.fuzz.Samples.encodeValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -66,7 +67,8 @@ class FormatFuzzTests {
                 new Format("ReplicaLoad", new ReplicaLoad(true, 300, true).encode(), ReplicaLoad::decode),
                 new Format(
                         "PeerHello",
-                        new PeerHello(CLUSTER_ID, 1, 2, 0, 3, List.of(new Member(5, "host:1"))).encode(),
+                        new PeerHello(CLUSTER_ID, 1, 2, 0, 3, List.of(new Member(5, "host:1")), FORMAT_VERSIONS)
+                                .encode(),
                         PeerHello::decode),
                 new Format(
                         "Welcome",

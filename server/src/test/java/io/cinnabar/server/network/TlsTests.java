@@ -1,5 +1,6 @@
 package io.cinnabar.server.network;
 
+import static io.cinnabar.protocol.SoftwareVersion.FORMAT_VERSIONS;
 import static io.cinnabar.server.network.Failures.assertNotApplied;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -192,7 +193,15 @@ final class TlsTests {
                                 writeFrame(
                                         FrameType.PEER_HELLO,
                                         0,
-                                        new PeerHello(cluster.configuration.clusterId(), 2, 1, 0, 7, members).encode());
+                                        new PeerHello(
+                                                        cluster.configuration.clusterId(),
+                                                        2,
+                                                        1,
+                                                        0,
+                                                        7,
+                                                        members,
+                                                        FORMAT_VERSIONS)
+                                                .encode());
                             }
 
                             @Override

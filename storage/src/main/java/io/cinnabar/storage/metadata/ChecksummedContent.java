@@ -53,8 +53,9 @@ record ChecksummedContent(int magic, int version) {
         }
         int actualVersion = reader.readInt();
         if (actualVersion < 1 || actualVersion > version) {
-            throw new StorageException("file=%s has an unknown format: expected version=%d, actual version=%d"
-                    .formatted(fileSystem.getPath(name), version, actualVersion));
+            throw new StorageException(
+                    "file=%s has an unknown format, which needs a later release: expected version=%d, actual version=%d"
+                            .formatted(fileSystem.getPath(name), version, actualVersion));
         }
         return reader;
     }

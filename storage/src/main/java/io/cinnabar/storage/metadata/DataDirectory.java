@@ -1,7 +1,10 @@
 package io.cinnabar.storage.metadata;
 
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.SoftwareVersion;
+import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.FileSystem.DirectoryLock;
 import io.cinnabar.storage.file.PinnedFileSystem;
@@ -38,8 +41,8 @@ public final class DataDirectory implements AutoCloseable {
     private static final String MEMBERS_NAME = "members";
     private static final ChecksummedContent MEMBERS_FORMAT = new ChecksummedContent(0x424d_454d, 2);
 
-    /** Its version is that of the whole directory. It equals the latest state format that may be stored. */
-    private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4e4e_4943, 7);
+    /** The file's version is the {@link ClusterVersion}: the latest format that the directory may store. */
+    private static final int IDENTITY_MAGIC = 0x4e4e_4943;
 
     private static final int FIRST_IMAGE_VERSION = 3;
 
@@ -51,6 +54,7 @@ public final class DataDirectory implements AutoCloseable {
     private final FileSystem fileSystem;
     private final DirectoryIdentity identity;
     private final DirectoryLock lock;
+    private final ClusterVersion clusterVersion;
     private final GuardedMetadata metadata;
     private final Condition condition;
     private final @Nullable String damage;
@@ -58,14 +62,21 @@ public final class DataDirectory implements AutoCloseable {
     private boolean isStopped;
     private byte[] members;
     private boolean hasIdentityFile;
+
+    /** That of the identity file, or of the one that will replace a missing file. */
+    private int storedVersion;
+
     private boolean hasMembersFile;
     private boolean isMembersFileDamaged;
 
-    private DataDirectory(FileSystem fileSystem, DirectoryIdentity identity, DirectoryLock lock) {
+    private DataDirectory(FileSystem fileSystem, DirectoryIdentity identity, VersionRange release, DirectoryLock lock) {
         this.fileSystem = fileSystem;
         this.identity = identity;
         this.lock = lock;
-        hasIdentityFile = verifyIdentity(fileSystem, identity);
+        hasIdentityFile = verifyIdentity(fileSystem, identity, release);
+        storedVersion = hasIdentityFile ? ChecksummedContent.readVersion(fileSystem, IDENTITY_NAME) : release.min();
+        clusterVersion = new ClusterVersion(
+                new VersionRange(Math.max(storedVersion, release.min()), release.max()), this::storeVersion);
         metadata = new GuardedMetadata(fileSystem, identity);
         MetadataFile.Generation stored = metadata.getOpened();
         hasMembersFile = fileSystem.exists(MEMBERS_NAME);
@@ -98,10 +109,15 @@ public final class DataDirectory implements AutoCloseable {
      * @throws StorageException if the directory is not empty
      */
     public static void format(FileSystem fileSystem, DirectoryIdentity identity) {
+        format(fileSystem, identity, SoftwareVersion.FORMAT_VERSIONS);
+    }
+
+    /** Is {@link #format(FileSystem, DirectoryIdentity)} by a release with other format versions. */
+    public static void format(FileSystem fileSystem, DirectoryIdentity identity, VersionRange release) {
         requireEmpty(fileSystem);
         try (DirectoryLock _ = fileSystem.lock(LOCK_NAME)) {
             requireEmpty(fileSystem);
-            writeIdentity(fileSystem, identity);
+            writeIdentity(fileSystem, identity, release.max());
             Log.format(fileSystem);
             writeMembersFile(fileSystem, new byte[0]);
             new MetadataFile(fileSystem).write(StoredMetadata.NONE, _ -> {});
@@ -114,12 +130,17 @@ public final class DataDirectory implements AutoCloseable {
      * @throws StorageException if the directory is locked, belongs to another replica or has an unknown version
      */
     public static DataDirectory open(FileSystem fileSystem, DirectoryIdentity identity) {
+        return open(fileSystem, identity, SoftwareVersion.FORMAT_VERSIONS);
+    }
+
+    /** Is {@link #open(FileSystem, DirectoryIdentity)} by a release with other format versions. */
+    public static DataDirectory open(FileSystem fileSystem, DirectoryIdentity identity, VersionRange release) {
         if (!fileSystem.exists(LOCK_NAME)) {
-            verifyIdentity(fileSystem, identity);
+            verifyIdentity(fileSystem, identity, release);
         }
         DirectoryLock lock = fileSystem.lock(LOCK_NAME);
         try {
-            return new DataDirectory(fileSystem, identity, lock);
+            return new DataDirectory(fileSystem, identity, release, lock);
         } catch (RuntimeException e) {
             lock.close();
             throw e;
@@ -171,19 +192,31 @@ public final class DataDirectory implements AutoCloseable {
         return damage;
     }
 
-    /** Returns whether an earlier release wrote the directory, and would still open it. */
-    public boolean isOutdated() {
-        return hasIdentityFile && ChecksummedContent.readVersion(fileSystem, IDENTITY_NAME) < FORMAT.version();
+    public ClusterVersion getClusterVersion() {
+        return clusterVersion;
+    }
+
+    /** Returns whether the directory's version is below all that this release writes. */
+    public synchronized boolean isOutdated() {
+        return storedVersion < clusterVersion.getCurrent();
     }
 
     /** Returns whether release 0.1 wrote the directory, so that only the migration can read its state. */
-    public boolean needsConversion() {
-        return hasIdentityFile && ChecksummedContent.readVersion(fileSystem, IDENTITY_NAME) < FIRST_IMAGE_VERSION;
+    public synchronized boolean needsConversion() {
+        return storedVersion < FIRST_IMAGE_VERSION;
     }
 
     /** Durably makes earlier releases refuse an {@linkplain #isOutdated outdated} directory. It precedes any write. */
     public void raiseVersion() {
-        writeIdentity(fileSystem, identity);
+        storeVersion(clusterVersion.getCurrent());
+    }
+
+    /** A missing identity file is evidence of damage, so it waits for the metadata, which precedes every entry. */
+    private synchronized void storeVersion(int version) {
+        if (hasIdentityFile) {
+            writeIdentity(fileSystem, identity, version);
+        }
+        storedVersion = version;
     }
 
     /** Returns the metadata at the time of {@link #open}: empty if it is lost or has not been written yet. */
@@ -262,7 +295,7 @@ public final class DataDirectory implements AutoCloseable {
         metadata.write(stored);
         writtenMetadata = stored;
         if (!hasIdentityFile) {
-            writeIdentity(fileSystem, identity);
+            writeIdentity(fileSystem, identity, storedVersion);
             hasIdentityFile = true;
         }
         if (isMembersFileDamaged) {
@@ -314,8 +347,17 @@ public final class DataDirectory implements AutoCloseable {
                 .toList();
     }
 
-    private static void writeIdentity(FileSystem fileSystem, DirectoryIdentity identity) {
-        fileSystem.replaceFile(IDENTITY_NAME, FORMAT.finish(FORMAT.begin().writeBytes(encodeIdentity(identity))));
+    private static void writeIdentity(FileSystem fileSystem, DirectoryIdentity identity, int version) {
+        ChecksummedContent format = new ChecksummedContent(IDENTITY_MAGIC, version);
+        fileSystem.replaceFile(IDENTITY_NAME, format.finish(format.begin().writeBytes(encodeIdentity(identity))));
+    }
+
+    /** Returns the body of the identity file, or null if it is damaged or missing. */
+    private static @Nullable ByteReader readIdentityFile(FileSystem fileSystem, VersionRange release) {
+        ByteReader reader = fileSystem.exists(IDENTITY_NAME)
+                ? new ChecksummedContent(IDENTITY_MAGIC, release.max()).read(fileSystem, IDENTITY_NAME)
+                : null;
+        return reader != null && reader.getRemaining() == IDENTITY_BYTES ? reader : null;
     }
 
     private static byte[] encodeIdentity(DirectoryIdentity identity) {
@@ -328,23 +370,24 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     /** Returns false if the identity file is damaged or missing, and throws if it names another replica. */
-    private static boolean verifyIdentity(FileSystem fileSystem, DirectoryIdentity expected) {
-        return verifyIdentityPrefix(fileSystem, expected, IDENTITY_BYTES);
+    private static boolean verifyIdentity(FileSystem fileSystem, DirectoryIdentity expected, VersionRange release) {
+        return verifyIdentityPrefix(fileSystem, expected, release, IDENTITY_BYTES);
     }
 
     /** Throws if an intact, readable identity file names another cluster. Needs no lock and no write access. */
     public static void verifyCluster(Path directory, DirectoryIdentity expected) {
         try (PinnedFileSystem view = new PinnedFileSystem(directory)) {
             view.tryPinFile(IDENTITY_NAME);
-            verifyIdentityPrefix(view, expected, 2 * Long.BYTES);
+            verifyIdentityPrefix(view, expected, SoftwareVersion.FORMAT_VERSIONS, 2 * Long.BYTES);
         } catch (UnreadableFileException _) {
             // Like a damaged identity, it must not prevent the last backup of a failing disk.
         }
     }
 
-    private static boolean verifyIdentityPrefix(FileSystem fileSystem, DirectoryIdentity expected, int byteCount) {
-        ByteReader reader = fileSystem.exists(IDENTITY_NAME) ? FORMAT.read(fileSystem, IDENTITY_NAME) : null;
-        if (reader == null || reader.getRemaining() != IDENTITY_BYTES) {
+    private static boolean verifyIdentityPrefix(
+            FileSystem fileSystem, DirectoryIdentity expected, VersionRange release, int byteCount) {
+        ByteReader reader = readIdentityFile(fileSystem, release);
+        if (reader == null) {
             return false;
         }
         byte[] expectedBytes = encodeIdentity(expected);
@@ -361,8 +404,8 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Returns the stored identity, or null if its file is damaged or missing. Needs no lock and no write access. */
     public static @Nullable DirectoryIdentity readIdentity(FileSystem fileSystem) {
-        ByteReader reader = fileSystem.exists(IDENTITY_NAME) ? FORMAT.read(fileSystem, IDENTITY_NAME) : null;
-        return reader == null || reader.getRemaining() != IDENTITY_BYTES
+        ByteReader reader = readIdentityFile(fileSystem, SoftwareVersion.FORMAT_VERSIONS);
+        return reader == null
                 ? null
                 : new DirectoryIdentity(
                         new UUID(reader.readLong(), reader.readLong()), reader.readInt(), reader.readInt());

@@ -3,6 +3,7 @@ package io.cinnabar.storage.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileHandle;
@@ -241,6 +242,41 @@ class DataDirectoryTests {
         assertThatThrownBy(() -> DataDirectory.open(fileSystem, IDENTITY))
                 .hasMessageContainingAll("/data/identity", "expected version=7", "actual version=8");
         assertThat(fileSystem.listFiles()).containsExactly("identity");
+    }
+
+    @Test
+    void previousReleaseOpensTheDirectoryUntilTheClusterVersionRises() {
+        VersionRange previous = new VersionRange(7, 7);
+        VersionRange next = new VersionRange(7, 8);
+        DataDirectory.format(fileSystem, IDENTITY, previous);
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY, next)) {
+            assertThat(directory.isOutdated()).isFalse();
+            directory.writeMetadata(new byte[] {1});
+        }
+        DataDirectory.open(fileSystem, IDENTITY, previous).close();
+
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY, next)) {
+            directory.getClusterVersion().raiseTo(8);
+        }
+        fileSystem.losePower();
+
+        assertThatThrownBy(() -> DataDirectory.open(fileSystem, IDENTITY, previous))
+                .hasMessageContaining("needs a later release");
+    }
+
+    @Test
+    void emptyDirectoryStoresTheVersionOfItsPeersWithItsFirstMetadata() {
+        VersionRange release = new VersionRange(7, 8);
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY, release)) {
+            assertThat(directory.getClusterVersion().getCurrent()).isEqualTo(7);
+            directory.getClusterVersion().raiseTo(8);
+            assertThat(fileSystem.exists("identity")).isFalse();
+            directory.writeMetadata(new byte[] {1});
+        }
+
+        try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY, release)) {
+            assertThat(directory.getClusterVersion().getCurrent()).isEqualTo(8);
+        }
     }
 
     @ParameterizedTest

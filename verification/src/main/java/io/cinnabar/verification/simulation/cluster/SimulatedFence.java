@@ -42,7 +42,8 @@ final class SimulatedFence {
                 directory::writeMembers,
                 background,
                 processId,
-                wallClock);
+                wallClock,
+                directory.getClusterVersion());
         acceptedHellos = new PeerHello[identity.replicaCount() + 1];
     }
 
