@@ -130,17 +130,13 @@ public final class CommandBatch {
         }
 
         public byte[] build(long origin, long sequence) {
-<<<<<<< HEAD
-            byte[] payload = writer.writeBytes(callerRuns.getArray(), 0, callerRuns.getLength())
-                    .toByteArray();
-=======
             return build(origin, sequence, FormatVersion.CURRENT);
         }
 
         /** Returns the payload, and empties this builder. */
         public byte[] build(long origin, long sequence, int formatVersion) {
-            byte[] payload = writer.toByteArray();
->>>>>>> 9647569c (Exchange ranges of format versions in hellos)
+            byte[] payload = writer.writeBytes(callerRuns.getArray(), 0, callerRuns.getLength())
+                    .toByteArray();
             Bytes.putLong(payload, 0, origin);
             Bytes.putLong(payload, SEQUENCE_OFFSET, sequence);
             Bytes.putInt(payload, COUNT_OFFSET, FormatVersion.pack(formatVersion, count));
