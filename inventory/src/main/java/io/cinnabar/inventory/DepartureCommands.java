@@ -4,6 +4,7 @@ import io.cinnabar.inventory.state.BookingTable;
 import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.StoredDeparture;
+import io.cinnabar.inventory.state.StoredImportFence;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
@@ -52,18 +53,27 @@ final class DepartureCommands {
     Cause importDeparture(ByteWriter result) {
         DepartureHeader header = departures.getHeader(0);
         DepartureState old = header.isListed() ? header.decodeState() : null;
-        if (!Objects.equals(old, request.expectedState)) {
+        if (!Objects.equals(old, request.expectedState) || ignoresImportRecord(header)) {
             return Cause.DEPARTURE_CHANGED;
         }
         int hash = computeRequestedHash();
-        DepartureState state = new DepartureState(
-                old != null && old.status() == Status.CLOSED ? Status.CLOSED : Status.OPEN,
-                hash,
-                Origin.IMPORT,
-                request.importSource,
-                hash,
-                false,
-                old == null ? 0 : old.delayMinutes());
+        DepartureState state = old != null && header.exists() && request.importRecord != null && request.keepsStatus
+                ? new DepartureState(
+                        old.status(),
+                        hash,
+                        old.origin(),
+                        request.importSource,
+                        old.importedHash(),
+                        old.removedFromTimetable(),
+                        old.delayMinutes())
+                : new DepartureState(
+                        old != null && old.status() == Status.CLOSED ? Status.CLOSED : Status.OPEN,
+                        hash,
+                        Origin.IMPORT,
+                        request.importSource,
+                        hash,
+                        false,
+                        old == null ? 0 : old.delayMinutes());
         return header.exists() && hasRequestedDefinition(header)
                 ? storeStatus(state, result)
                 : storeDefinition(state, result);
@@ -89,7 +99,7 @@ final class DepartureCommands {
     Cause withdrawDeparture(ByteWriter result) {
         DepartureHeader header = departures.getHeader(0);
         DepartureState old = header.isListed() ? header.decodeState() : null;
-        if (old == null || !old.equals(request.expectedState)) {
+        if (old == null || !old.equals(request.expectedState) || ignoresImportRecord(header)) {
             return Cause.DEPARTURE_CHANGED;
         }
         if (!header.exists()) {
@@ -176,6 +186,25 @@ final class DepartureCommands {
         }
         departures.get(0).retire(departures.getContext());
         return accept(result, Change.REMOVED);
+    }
+
+    @Nullable
+    Cause setFeedRecords(ByteWriter result) {
+        StoredImportFence.writeFeedRecords(
+                departures.getContext().getSegment(0), Objects.requireNonNull(request.importRecord));
+        return accept(result, Change.UPDATED);
+    }
+
+    /** Stores the departure's record of an accepted command, if it has one. */
+    void storeImportRecord() {
+        if (request.opcode.canBeFenced() && request.importRecord != null && request.importRecord.length > 0) {
+            departures.getHeader(0).writeImportRecord(request.importRecord);
+        }
+    }
+
+    /** An importer that does not read the record cannot know which fields are an operator's. */
+    private boolean ignoresImportRecord(DepartureHeader header) {
+        return request.importRecord == null && header.readImportRecord().length > 0;
     }
 
     /** Creates the departure with the request's definition, or replaces a different one. */

@@ -93,7 +93,7 @@ public final class InventoryStateMachine implements StateMachine {
         ImportFence expectedFence = workspace.request.expectedFence;
         Cause cause = expectedFence == null
                 ? executeIfPreconditionHolds(result)
-                : executeFenced(expectedFence, context.getSegment(Request.FENCE_KEY_INDEX), result);
+                : executeFenced(expectedFence, context.getSegment(workspace.request.keyCount), result);
         writeRejectionIfAny(cause, result);
     }
 
@@ -163,7 +163,7 @@ public final class InventoryStateMachine implements StateMachine {
             Precondition.read(reader);
             return Opcode.read(reader);
         }
-        return opcode == Opcode.FENCED_IMPORT
+        return opcode == Opcode.FENCED_IMPORT || opcode == Opcode.RECORDED_IMPORT
                 ? Opcode.read(new ByteReader(array, bodyOffset + Request.FENCE_PREFIX_BYTES, 1))
                 : opcode;
     }
@@ -176,6 +176,7 @@ public final class InventoryStateMachine implements StateMachine {
         }
         Cause cause = executeOperation(result);
         if (cause == null) {
+            operate.storeImportRecord();
             StoredImportFence.write(fenceSegment, new ImportFence(importId, fence.commandCount() + 1));
         }
         return cause;
@@ -192,8 +193,9 @@ public final class InventoryStateMachine implements StateMachine {
 
     private @Nullable Cause executeOperation(ByteWriter result) {
         return switch (workspace.request.opcode) {
-            case FENCED_IMPORT, CONDITIONAL ->
+            case FENCED_IMPORT, RECORDED_IMPORT, CONDITIONAL ->
                 throw new IllegalStateException("opcode=%s was not unwrapped".formatted(workspace.request.opcode));
+            case SET_FEED_RECORDS -> operate.setFeedRecords(result);
             case HOLD, BUY -> writeReceiptUnlessRejected(sell.createBooking(), result);
             case PURCHASE -> writeReceiptUnlessRejected(sell.purchaseHold(), result);
             case EXTEND -> writeReceiptUnlessRejected(sell.extendHold(), result);
@@ -218,6 +220,7 @@ public final class InventoryStateMachine implements StateMachine {
             case GET_DEPARTURE -> queries.readDeparture(result);
             case GET_TAGGED_DEPARTURE -> queries.readTaggedDeparture(result);
             case GET_SUMMARIES -> queries.readSummaries(result);
+            case GET_IMPORT_RECORD -> queries.readImportRecord(result);
             case GET_IMPORT_FENCE -> queries.readImportFence(result);
         };
     }

@@ -1,5 +1,6 @@
 package io.cinnabar.inventory;
 
+import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.inventory.state.BookingTable;
 import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
@@ -8,6 +9,7 @@ import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.inventory.state.StoredImportFence;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.SeatMap;
@@ -130,6 +132,17 @@ final class Queries {
     @Nullable
     Cause readImportFence(ByteWriter result) {
         StoredImportFence.read(departures.getContext().getSegment(0)).write(result.writeBoolean(true));
+        return null;
+    }
+
+    @Nullable
+    Cause readImportRecord(ByteWriter result) {
+        Segment segment = departures.getContext().getSegment(0);
+        result.writeBoolean(true)
+                .writeSizedBytes(
+                        segment.getKey() == ImportFence.SEGMENT_KEY
+                                ? StoredImportFence.readFeedRecords(segment)
+                                : departures.getHeader(0).readImportRecord());
         return null;
     }
 

@@ -30,9 +30,6 @@ final class Request {
     /** The opcode, import id and fence that precede the body of a fenced command. */
     static final int FENCE_PREFIX_BYTES = 1 + Long.BYTES + ImportFence.ENCODED_BYTES;
 
-    /** The key of a fenced command's fence, which {@link #keyCount} excludes. */
-    static final int FENCE_KEY_INDEX = 1;
-
     private static final int KEY_INDEX_MASK = 0x3F;
     private static final int MAX_PACKED_SEAT = Limits.MAX_SEATS_PER_DEPARTURE - 1;
 
@@ -84,7 +81,10 @@ final class Request {
 
     String importSource = "";
 
-    /** Null unless the command is wrapped in a {@link Command.FencedImport}. The other fields describe the wrapped one. */
+    /**
+     * Null unless the command is fenced, as a {@link Command.FencedImport} is. The other fields describe the wrapped
+     * command, and the fence's key follows its {@link #keyCount} keys.
+     */
     @Nullable
     ImportFence expectedFence;
 
@@ -93,6 +93,12 @@ final class Request {
     /** Null unless the command is wrapped in a {@link Command.Conditional}. */
     @Nullable
     Precondition precondition;
+
+    /** The record of a departure or of the feeds; null unless the command has one. */
+    byte @Nullable [] importRecord;
+
+    /** Meaningful only with {@link #importRecord}. */
+    boolean keepsStatus;
 
     /** For each stored stop, its index in the definition, or -1. */
     int[] newStopIndexes = new int[0];
@@ -131,14 +137,19 @@ final class Request {
         }
         expectedFence = null;
         precondition = null;
+        importRecord = null;
         parseFields();
         reader.requireEnd();
     }
 
     private void parseFields() {
         switch (opcode) {
-            case FENCED_IMPORT -> parseFencedCommand();
             case CONDITIONAL -> parseConditionalCommand();
+            case FENCED_IMPORT, RECORDED_IMPORT -> parseFencedCommand();
+            case SET_FEED_RECORDS -> {
+                parseFence(0);
+                parseImportRecord(1, Limits.MAX_FEED_RECORDS_BYTES);
+            }
             case HOLD, BUY -> parseNewBooking();
             case PURCHASE, EXTEND, RELEASE, CANCEL, EXCHANGE, ERASE_DETAILS -> parseBookingUpdate();
             case GET_BOOKING -> readBookingId();
@@ -168,7 +179,7 @@ final class Request {
                 filter = DepartureFilter.read(reader);
                 checkRange("pageIndex", reader.readInt(), 0, Integer.MAX_VALUE);
             }
-            case GET_DEPARTURE, GET_TAGGED_DEPARTURE, GET_IMPORT_FENCE, GET_SUMMARIES -> {}
+            case GET_DEPARTURE, GET_TAGGED_DEPARTURE, GET_IMPORT_FENCE, GET_IMPORT_RECORD, GET_SUMMARIES -> {}
         }
     }
 
@@ -217,14 +228,25 @@ final class Request {
         return value;
     }
 
-    private void parseFencedCommand() {
-        keyCount = checkRange("keyCount", keyCount, FENCE_KEY_INDEX + 1, FENCE_KEY_INDEX + 1) - 1;
+    private void parseFence(int departureCount) {
+        keyCount = checkRange("keyCount", keyCount, departureCount + 1, departureCount + 1) - 1;
         importId = reader.readLong();
         expectedFence = ImportFence.read(reader);
+        if (importId == 0) {
+            throw new MalformedMessageException("importId=0 is invalid in a fenced command");
+        }
+    }
+
+    private void parseFencedCommand() {
+        boolean hasRecord = opcode == Opcode.RECORDED_IMPORT;
+        parseFence(1);
         opcode = Opcode.read(reader);
-        if (importId == 0 || !opcode.canBeFenced()) {
-            throw new MalformedMessageException(
-                    "importId=%d or opcode=%s is invalid in a fenced command".formatted(importId, opcode));
+        if (!opcode.canBeFenced()) {
+            throw new MalformedMessageException("opcode=%s is invalid in a fenced command".formatted(opcode));
+        }
+        if (hasRecord) {
+            parseImportRecord(0, Limits.MAX_DEPARTURE_RECORD_BYTES);
+            keepsStatus = reader.readBoolean();
         }
         parseFields();
     }
@@ -236,6 +258,11 @@ final class Request {
             throw new MalformedMessageException("opcode=%s takes no precondition".formatted(opcode));
         }
         parseFields();
+    }
+
+    private void parseImportRecord(int minBytes, int maxBytes) {
+        importRecord = reader.readSizedBytes();
+        checkRange("record length", importRecord.length, minBytes, maxBytes);
     }
 
     private void parseImportConditions() {

@@ -21,15 +21,16 @@ final class RequestValidator {
 
     void validate() {
         if (request.expectedFence != null) {
-            requireFenceKey(Request.FENCE_KEY_INDEX);
-            requireParts(Request.FENCE_KEY_INDEX, Envelope.ALL_PARTS);
+            requireFenceKey(request.keyCount);
+            requireParts(request.keyCount, Envelope.ALL_PARTS);
         }
         if (request.precondition != null) {
             requireInOnlyKey(Envelope.ALL_PARTS);
         }
         switch (request.opcode) {
-            case FENCED_IMPORT, CONDITIONAL ->
+            case FENCED_IMPORT, RECORDED_IMPORT, CONDITIONAL ->
                 throw new IllegalStateException("opcode=%s was not unwrapped".formatted(request.opcode));
+            case SET_FEED_RECORDS -> {}
             case GET_IMPORT_FENCE -> {
                 requireInOnlyKey(Parts.HEADER_MASK);
                 requireFenceKey(0);
@@ -69,7 +70,7 @@ final class RequestValidator {
             case GET_SUMMARIES -> requireInEveryKey(Parts.BOOKING_PARTS_MASK);
             case GET_SEAT_MAP -> requireInOnlyKey(ALL_COACH_PARTS);
             case GET_MANIFEST, LIST_DEPARTURES, SCAN_DEPARTURES -> requireInOnlyKey(Parts.BOOKING_PARTS_MASK);
-            case GET_DEPARTURE -> requireInOnlyKey(Parts.HEADER_MASK);
+            case GET_DEPARTURE, GET_IMPORT_RECORD -> requireInOnlyKey(Parts.HEADER_MASK);
         }
     }
 

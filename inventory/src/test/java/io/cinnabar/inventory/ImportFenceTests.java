@@ -10,9 +10,11 @@ import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureFilter;
+import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.ImportFence;
+import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import java.util.List;
@@ -78,6 +80,66 @@ class ImportFenceTests extends InventoryTestBase {
         assertThat(machine.isAdministrative(fencedSuspension, 0)).isTrue();
         assertThat(machine.canGrowState(inventory.encode(createImport(1, ImportFence.INITIAL, "first")), 0))
                 .isTrue();
+    }
+
+    @Test
+    void storesTheFeedRecordsBehindTheFence() {
+        assertThat(readRecord(null)).isEmpty();
+        accept(new Command.SetFeedRecords(1, ImportFence.INITIAL, new byte[Limits.MAX_FEED_RECORDS_BYTES]));
+        accept(new Command.SetFeedRecords(1, ImportFence.INITIAL, new byte[] {1, 2}));
+
+        assertRejected(new Command.SetFeedRecords(2, ImportFence.INITIAL, new byte[] {3}), Cause.CONCURRENT_IMPORT);
+        assertRejected(createImport(2, ImportFence.INITIAL, "other"), Cause.CONCURRENT_IMPORT);
+        assertThat(readRecord(null)).containsExactly(1, 2);
+    }
+
+    @Test
+    void keepsADepartureRecordThroughManualChangesAndRejectsAnImportWithoutOne() {
+        DepartureId id = createDepartureId("first");
+        accept(new Command.RecordedImport(createImport(1, ImportFence.INITIAL, "first"), new byte[] {7}, false));
+        DepartureDefinition definition = new DepartureDefinition(id, STOPS.subList(0, 2), COACHES);
+        accept(new Command.LoadDeparture(definition));
+        accept(new Command.SetDelay(id, 5));
+        accept(new Command.SetSalesOpen(id, false));
+
+        assertThat(readRecord(id)).containsExactly(7);
+        assertRejected(new Command.ImportDeparture(definition, "v1", readState(id)), Cause.DEPARTURE_CHANGED);
+        assertRejected(new Command.WithdrawDeparture(id, readState(id)), Cause.DEPARTURE_CHANGED);
+    }
+
+    @Test
+    void replacesAWithdrawnDepartureWithoutReopeningIt() {
+        DepartureId id = createDepartureId("first");
+        accept(new Command.RecordedImport(createImport(1, ImportFence.INITIAL, "first"), new byte[] {7}, false));
+        accept(new Command.RecordedImport(
+                new Command.FencedImport(
+                        1, ImportFence.INITIAL, new Command.SuspendDeparture(id, "feed", readState(id), false)),
+                new byte[0],
+                false));
+        assertThat(readRecord(id)).containsExactly(7);
+
+        DepartureDefinition definition = new DepartureDefinition(id, STOPS.subList(0, 2), COACHES);
+        accept(new Command.RecordedImport(
+                new Command.FencedImport(
+                        1, ImportFence.INITIAL, new Command.ImportDeparture(definition, "feed", readState(id))),
+                new byte[] {8},
+                true));
+
+        assertThat(readRecord(id)).containsExactly(8);
+        assertThat(readState(id).status()).isEqualTo(DepartureState.Status.WITHDRAWN);
+        assertThat(readState(id).definitionHash()).isEqualTo(definition.computeHash());
+    }
+
+    private byte[] readRecord(DepartureId id) {
+        return inventory.execute(new Query.GetImportRecord(id)).getValue();
+    }
+
+    private DepartureState readState(DepartureId id) {
+        return inventory
+                .execute(new Query.GetSummaries(List.of(id)))
+                .getValue()
+                .getFirst()
+                .state();
     }
 
     private ImportFence readFence() {

@@ -89,7 +89,14 @@ final class RandomTraffic {
         }
         DepartureDefinition definition = addArrival(createDefinition(now));
         DepartureState state = states.get(definition.id());
-        return switch (random.nextInt(state == null ? 4 : 7)) {
+        return switch (random.nextInt(state == null ? 4 : 9)) {
+            case 8 -> new Command.SetFeedRecords(1 + random.nextInt(2), fence, new byte[1 + random.nextInt(5000)]);
+            case 7 ->
+                new Command.RecordedImport(
+                        new Command.FencedImport(
+                                1 + random.nextInt(2), fence, new Command.ImportDeparture(definition, "feed", state)),
+                        new byte[100 * random.nextInt(2)],
+                        random.nextBoolean());
             case 6 ->
                 new Command.FencedImport(
                         1 + random.nextInt(2), fence, new Command.ImportDeparture(definition, "feed", state));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * 16  i64  the scheduled retire time
  * 24  i64  the arrival time
  * 32  i64  per stop, unless all equal the arrival time: when the train leaves it
- *     the {@link DepartureState}, and the definition as {@link DefinitionCodec} encodes it
+ *     the {@link DepartureState}, the import's record if any, and the definition as {@link DefinitionCodec} encodes it
  * </pre>
  */
 final class DefinitionBlock {
@@ -33,7 +33,8 @@ final class DefinitionBlock {
 
     private DefinitionBlock() {}
 
-    static ByteWriter encode(DepartureDefinition definition, DepartureState state, StopTimes times) {
+    static ByteWriter encode(
+            DepartureDefinition definition, DepartureState state, byte[] importRecord, StopTimes times) {
         ByteWriter writer = new ByteWriter(1024);
         writer.reserve(CLOSE_TIME_OFFSET);
         writer.writeLong(toLogTime(definition.salesCloseTime()))
@@ -44,15 +45,15 @@ final class DefinitionBlock {
                 writer.writeLong(times.getLeaveTime(stopIndex));
             }
         }
-        appendState(writer, state);
+        appendState(writer, state, importRecord);
         return writer.writeBytes(DefinitionCodec.encode(definition));
     }
 
     /** Returns the content of {@code block} with another state, but the same times. It decodes nothing. */
-    static ByteWriter encodeWithState(Image image, int block, DepartureState state) {
+    static ByteWriter encodeWithState(Image image, int block, DepartureState state, byte[] importRecord) {
         ByteWriter writer = new ByteWriter(1024);
         copyRange(image, block, block + image.getChar(block + STATE_FIELD_OFFSET), writer);
-        appendState(writer, state);
+        appendState(writer, state, importRecord);
         writeDefinition(image, block, writer);
         return writer;
     }
@@ -91,6 +92,7 @@ final class DefinitionBlock {
                 : image.getLong(block + LEAVE_TIMES_OFFSET + stopIndex * Long.BYTES);
     }
 
+    /** Writes the state, followed by the import's record. */
     static void writeState(Image image, int block, ByteWriter target) {
         copyRange(image, block + image.getChar(block + STATE_FIELD_OFFSET), locateDefinition(image, block), target);
     }
@@ -105,9 +107,10 @@ final class DefinitionBlock {
         copyRange(image, offset, offset + Short.BYTES + image.getChar(offset) + Integer.BYTES, target);
     }
 
-    private static void appendState(ByteWriter writer, DepartureState state) {
+    private static void appendState(ByteWriter writer, DepartureState state, byte[] importRecord) {
         Bytes.putShort(writer.getArray(), STATE_FIELD_OFFSET, writer.getLength());
         state.write(writer);
+        writer.writeBytes(importRecord);
         Bytes.putShort(writer.getArray(), DEFINITION_FIELD_OFFSET, writer.getLength());
     }
 

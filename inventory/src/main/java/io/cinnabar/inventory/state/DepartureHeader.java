@@ -147,19 +147,20 @@ public final class DepartureHeader {
     }
 
     /** Replaces the state and the times, and stores the definition. */
-    void writeState(DepartureDefinition definition, DepartureState state) {
+    void writeState(DepartureDefinition definition, DepartureState state, byte[] importRecord) {
         StopTimes times = new StopTimes(definition.id(), definition.stops(), state.delayMinutes());
         putLong(
                 CLOSE_TIME_OFFSET,
                 Math.min(DefinitionBlock.toLogTime(definition.salesCloseTime()), times.getLastLeaveTime()));
         putLong(RETIRE_TIME_OFFSET, computeRetireTime(definition, times));
         putLong(FIRST_LEAVE_TIME_OFFSET, times.getFirstLeaveTime());
-        writeDefinitionBlock(DefinitionBlock.encode(definition, getStoredState(state), times), state);
+        writeDefinitionBlock(DefinitionBlock.encode(definition, getStoredState(state), importRecord, times), state);
     }
 
     /** Returns the content of the {@link DefinitionBlock} with {@code state}, and with the present times. */
     ByteWriter encodeWithState(DepartureState state) {
-        return DefinitionBlock.encodeWithState(departure.image, getDefinitionBlock(), getStoredState(state));
+        return DefinitionBlock.encodeWithState(
+                departure.image, getDefinitionBlock(), getStoredState(state), readImportRecord());
     }
 
     /** Replaces the {@link DefinitionBlock} by {@code content}, which has {@code state}. */
@@ -346,8 +347,27 @@ public final class DepartureHeader {
     }
 
     public DepartureState decodeState() {
-        return DepartureState.read(
-                copyBytes(target -> DefinitionBlock.writeState(departure.image, getDefinitionBlock(), target)));
+        return DepartureState.read(copyStateAndRecord());
+    }
+
+    /** Returns an empty array unless the departure is listed, and an import has stored a record. */
+    public byte[] readImportRecord() {
+        if (!isListed()) {
+            return new byte[0];
+        }
+        ByteReader reader = copyStateAndRecord();
+        DepartureState.read(reader);
+        return reader.readBytes(reader.getRemaining());
+    }
+
+    public void writeImportRecord(byte[] importRecord) {
+        DepartureState state = decodeState();
+        writeDefinitionBlock(
+                DefinitionBlock.encodeWithState(departure.image, getDefinitionBlock(), state, importRecord), state);
+    }
+
+    private ByteReader copyStateAndRecord() {
+        return copyBytes(target -> DefinitionBlock.writeState(departure.image, getDefinitionBlock(), target));
     }
 
     @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.

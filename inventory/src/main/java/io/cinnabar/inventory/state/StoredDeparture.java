@@ -106,10 +106,11 @@ public final class StoredDeparture {
      * as they are.
      */
     public void writeDefinition(DepartureDefinition definition, DepartureState state) {
+        byte[] importRecord = header.readImportRecord();
         replaceRoot(DepartureHeader.getRootBytes(definition));
         image.putLong(root + RootLayout.RETIRED_TIME_OFFSET, 0);
         header.writeGeometry(definition);
-        header.writeState(definition, state);
+        header.writeState(definition, state, importRecord);
     }
 
     /** Replaces the state, and keeps all else. */
@@ -117,7 +118,7 @@ public final class StoredDeparture {
         if (state.delayMinutes() == header.decodeState().delayMinutes()) {
             header.writeDefinitionBlock(header.encodeWithState(state), state);
         } else {
-            header.writeState(header.decodeDefinition(), state);
+            header.writeState(header.decodeDefinition(), state, header.readImportRecord());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cinnabar.inventory.model;
 
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.SynchronousEngine;
@@ -47,6 +48,7 @@ class ModelAgreementTests {
                 .containsAll(EnumSet.complementOf(EnumSet.of(ResultCode.RESULT_STORE_FULL)))
                 .contains((Object[]) Command.BookingUpdate.class.getPermittedSubclasses())
                 .contains((Object[]) Command.DepartureCommand.class.getPermittedSubclasses())
+                .contains(Command.SetFeedRecords.class)
                 .contains((Object[]) Query.class.getPermittedSubclasses());
     }
 
@@ -145,6 +147,9 @@ class ModelAgreementTests {
                         result.isAccepted()
                                 ? operation.getClass()
                                 : result.getRejection().cause());
+            }
+            if (result instanceof Result.Accepted<?>(byte[] record)) {
+                result = new Result.Accepted<>(ByteBuffer.wrap(record));
             }
             if (result instanceof Result.Rejected<?>(Rejection rejection)
                     && rejection.cause() == Cause.BOOKED_SEAT_AFFECTED) {

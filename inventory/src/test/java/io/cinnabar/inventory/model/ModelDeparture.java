@@ -40,6 +40,7 @@ final class ModelDeparture {
     Status status = Status.OPEN;
     Origin origin = Origin.OPERATOR;
     String importSource = "";
+    byte[] importRecord = new byte[0];
     int importedHash;
     boolean isRemovedFromTimetable;
     int delayMinutes;

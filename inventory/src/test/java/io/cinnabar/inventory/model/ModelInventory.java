@@ -1,5 +1,6 @@
 package io.cinnabar.inventory.model;
 
+import java.util.function.Supplier;
 import static io.cinnabar.inventory.model.RejectedException.rejectIf;
 import static io.cinnabar.inventory.model.RejectedException.toResult;
 
@@ -62,6 +63,7 @@ final class ModelInventory {
     private final Map<Long, ModelDeparture> retiredDepartures = new HashMap<>();
     private final ModelHistory history = new ModelHistory();
     private ImportFence fence = ImportFence.INITIAL;
+    private byte[] feedRecords = new byte[0];
     private long now;
 
     /** What each tag that the state machine has returned stands for. */
@@ -101,13 +103,40 @@ final class ModelInventory {
         return toResult(() -> applyCommand(command));
     }
 
-    private Object applyFenced(Command.FencedImport fenced) {
-        rejectIf(
-                fence.importId() != fenced.importId() && !fence.equals(fenced.expectedFence()),
-                Cause.CONCURRENT_IMPORT);
-        Object change = applyCommand(fenced.command());
-        fence = new ImportFence(fenced.importId(), fence.commandCount() + 1);
+    private Object applyFenced(long importId, ImportFence expectedFence, Supplier<Object> execution) {
+        rejectIf(fence.importId() != importId && !fence.equals(expectedFence), Cause.CONCURRENT_IMPORT);
+        Object change = execution.get();
+        fence = new ImportFence(importId, fence.commandCount() + 1);
         return change;
+    }
+
+    private Object applyRecorded(Command.RecordedImport recorded) {
+        Command.FencedImport fenced = recorded.fenced();
+        return applyFenced(fenced.importId(), fenced.expectedFence(), () -> {
+            Change change = applyImport(fenced.command(), recorded.keepsStatus());
+            if (recorded.record().length > 0) {
+                getDeparture(recorded.departure()).importRecord = recorded.record();
+            }
+            return change;
+        });
+    }
+
+    private Change applyUnrecorded(Command.DepartureCommand command) {
+        rejectIf(readImportRecord(command.departure()).length > 0, Cause.DEPARTURE_CHANGED);
+        return applyImport(command, false);
+    }
+
+    private Change applyImport(Command.DepartureCommand command, boolean keepsStatus) {
+        return switch (command) {
+            case Command.ImportDeparture load -> importDeparture(load, null, keepsStatus);
+            case Command.ReplaceDeparture replacement -> replaceDeparture(replacement, keepsStatus);
+            case Command.SuspendDeparture suspension -> suspendDeparture(suspension);
+            default -> withdrawDeparture((Command.WithdrawDeparture) command);
+        };
+    }
+
+    private byte[] readImportRecord(DepartureId id) {
+        return findListedDeparture(id).map(departure -> departure.importRecord).orElse(new byte[0]);
     }
 
     /** The manual leaves a tag's value open. Returns whether equal departures, and only those, have had equal tags. */
@@ -157,8 +186,13 @@ final class ModelInventory {
 
     private Object applyCommand(Command<?> command) {
         return switch (command) {
-            case Command.FencedImport fenced -> applyFenced(fenced);
+            case Command.FencedImport fenced -> applyFenced(fenced.importId(), fenced.expectedFence(), () -> applyUnrecorded(fenced.command()));
             case Command.Conditional conditional -> applyConditional(conditional);
+            case Command.RecordedImport recorded -> applyRecorded(recorded);
+            case Command.SetFeedRecords update -> applyFenced(update.importId(), update.expectedFence(), () -> {
+                feedRecords = update.records();
+                return Change.UPDATED;
+            });
             case Command.Hold hold -> createBooking(hold, booking -> booking.setExpiry(now, hold.holdMillis()));
             case Command.Buy buy -> createBooking(buy, booking -> booking.purchase(buy.details()));
             case Command.EraseDetails erase
@@ -168,10 +202,7 @@ final class ModelInventory {
             case Command.LoadDeparture load -> loadDeparture(load.definition(), null);
             case Command.SetSalesOpen setting -> setSalesOpen(getDeparture(setting.departure()), setting.open());
             case Command.SetSeatsBlocked block -> setSeatsBlocked(getDeparture(block.departure()), block);
-            case Command.ImportDeparture load -> importDeparture(load, null);
-            case Command.ReplaceDeparture replacement -> replaceDeparture(replacement);
-            case Command.SuspendDeparture suspension -> suspendDeparture(suspension);
-            case Command.WithdrawDeparture withdrawal -> withdrawDeparture(withdrawal);
+            case Command.ImportDeparture _, Command.ReplaceDeparture _, Command.SuspendDeparture _, Command.WithdrawDeparture _ -> applyUnrecorded((Command.DepartureCommand) command);
             case Command.SetDelay delay -> setDelay(getDeparture(delay.departure()), delay.delayMinutes());
             case Command.RetireDeparture retire ->
                 retireDeparture(getDeparture(retire.departure()), retire.confirmedBookingCount());
@@ -186,6 +217,7 @@ final class ModelInventory {
                         .map(range -> toResult(() -> readAvailability(range)))
                         .toList();
             case Query.GetImportFence _ -> fence;
+            case Query.GetImportRecord get -> ByteBuffer.wrap(get.departure() == null ? feedRecords : readImportRecord(get.departure()));
             case Query.GetSeatMap get -> readSeatMap(get.range());
             case Query.GetManifest get -> readManifest(get);
             case Query.GetSummaries get -> listSummaries(get.departures());
@@ -408,6 +440,7 @@ final class ModelInventory {
             ModelDeparture retired = retiredDepartures.remove(loaded.getKey());
             if (retired != null) {
                 loaded.importSource = retired.importSource;
+                loaded.importRecord = retired.importRecord;
                 loaded.importedHash = retired.importedHash;
                 loaded.isRemovedFromTimetable = retired.isRemovedFromTimetable;
             }
@@ -420,7 +453,7 @@ final class ModelInventory {
         return departure == null ? Change.CREATED : Change.UPDATED;
     }
 
-    private Change replaceDeparture(Command.ReplaceDeparture command) {
+    private Change replaceDeparture(Command.ReplaceDeparture command, boolean keepsStatus) {
         rejectIf(
                 findDeparture(command.departure())
                         .filter(departure -> !command.requiresEmpty() || isEmpty(departure))
@@ -430,7 +463,7 @@ final class ModelInventory {
                 Cause.DEPARTURE_CHANGED);
         return importDeparture(
                 new Command.ImportDeparture(command.definition(), command.source(), command.expectedState()),
-                command.newStopIndexes());
+                command.newStopIndexes(), keepsStatus);
     }
 
     private Change suspendDeparture(Command.SuspendDeparture command) {
@@ -450,14 +483,18 @@ final class ModelInventory {
                 && departure.listLiveBookings(now).isEmpty();
     }
 
-    private Change importDeparture(Command.ImportDeparture command, List<Integer> newStopIndexes) {
+    private Change importDeparture(Command.ImportDeparture command, List<Integer> newStopIndexes, boolean keepsStatus) {
         rejectIf(
                 !findState(command.departure()).equals(Optional.ofNullable(command.expectedState())),
                 Cause.DEPARTURE_CHANGED);
         Change change = loadDeparture(command.definition(), newStopIndexes);
         ModelDeparture departure = getDeparture(command.departure());
-        departure.origin = Origin.IMPORT;
         departure.importSource = command.source();
+        if (keepsStatus && change != Change.CREATED) {
+            departure.origin = command.expectedState().origin();
+            return change;
+        }
+        departure.origin = Origin.IMPORT;
         departure.importedHash = command.definition().computeHash();
         departure.isRemovedFromTimetable = false;
         return departure.status == Status.WITHDRAWN ? setStatus(departure, Status.OPEN) : change;

@@ -1,5 +1,6 @@
 package io.cinnabar.inventory.model;
 
+import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.Command;
@@ -44,6 +45,7 @@ final class ModelResultStore {
 
     private static long getFirstSegmentKey(Command<?> command) {
         return switch (command) {
+            case Command.SetFeedRecords _ -> ImportFence.SEGMENT_KEY;
             case Command.BookingUpdate update ->
                 update.reference().keys().getFirst().segmentKey();
             case Command.BookingCommand creation ->

@@ -113,7 +113,8 @@ final class OperationGenerator {
     }
 
     Query<?> createQuery() {
-        return switch (random.nextInt(9)) {
+        return switch (random.nextInt(10)) {
+            case 9 -> new Query.GetImportRecord(isChosen(20) ? null : chooseOne(departures));
             case 8 ->
                 new Query.GetSummaries(departures.stream()
                         .distinct()
@@ -159,7 +160,15 @@ final class OperationGenerator {
         ImportFence expectedFence = isChosen(70)
                 ? model.getFence()
                 : new ImportFence(random.nextInt(3), model.getFence().commandCount() - random.nextInt(2));
-        return new Command.FencedImport(1 + random.nextInt(2), expectedFence, command);
+        Command.FencedImport fenced = new Command.FencedImport(1 + random.nextInt(2), expectedFence, command);
+        if (isChosen(60)) {
+            return fenced;
+        }
+        byte[] record = new byte[isChosen(50) ? 0 : 1 + random.nextInt(Limits.MAX_DEPARTURE_RECORD_BYTES)];
+        random.nextBytes(record);
+        return record.length > 0 && isChosen(20)
+                ? new Command.SetFeedRecords(fenced.importId(), expectedFence, record)
+                : new Command.RecordedImport(fenced, record, isChosen(40));
     }
 
     private Command.DepartureCommand createDepartureCommand(DepartureId departure) {

@@ -366,6 +366,48 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         }
     }
 
+    /**
+     * Executes {@code fenced}, and stores a record that the replicas do not interpret. A departure with a record rejects
+     * the commands of an import in any other form.
+     *
+     * @param record empty to keep the stored one
+     * @param keepsStatus whether a replacement changes only the definition hash and the source of the state
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record RecordedImport(FencedImport fenced, byte[] record, boolean keepsStatus) implements DepartureCommand {
+        public RecordedImport {
+            Limits.checkRange("record length", record.length, 0, Limits.MAX_DEPARTURE_RECORD_BYTES);
+        }
+
+        @Override
+        public DepartureId departure() {
+            return fenced.departure();
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.RECORDED_IMPORT;
+        }
+    }
+
+    /** Replaces the records of all feeds, which the replicas do not interpret. Fenced as a {@link FencedImport} is. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record SetFeedRecords(long importId, ImportFence expectedFence, byte[] records) implements Command<Change> {
+        public SetFeedRecords {
+            Limits.checkRange("feed records length", records.length, 1, Limits.MAX_FEED_RECORDS_BYTES);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.SET_FEED_RECORDS;
+        }
+
+        @Override
+        public Result<Change> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, value -> value.readEnum(Change.values()));
+        }
+    }
+
     /** Sets how late the train runs. Each stop stays on sale, and the departure exists, for that much longer. */
     record SetDelay(DepartureId departure, int delayMinutes) implements DepartureCommand {
         public SetDelay {

@@ -16,6 +16,12 @@ public final class Limits {
     /** UTF-8 bytes of a stop name or an import source. */
     public static final int MAX_NAME_BYTES = 255;
 
+    /** The record that an import stores with a departure. */
+    public static final int MAX_DEPARTURE_RECORD_BYTES = 4 * 1024;
+
+    /** The records of all feeds together. */
+    public static final int MAX_FEED_RECORDS_BYTES = 500 * 1024;
+
     public static final int MAX_DEPARTURES_PER_BOOKING = 8;
     public static final int MAX_LINES_PER_BOOKING = 32;
 

@@ -33,7 +33,9 @@ public enum Opcode {
     GET_SUMMARIES(Kind.QUERY),
     SCAN_DEPARTURES(Kind.QUERY),
     CONDITIONAL(Kind.ADMIN_COMMAND),
-    GET_TAGGED_DEPARTURE(Kind.QUERY);
+    GET_TAGGED_DEPARTURE(Kind.QUERY),
+    SET_FEED_RECORDS(Kind.ADMIN_COMMAND),
+    GET_IMPORT_RECORD(Kind.QUERY);
 
     private enum Kind {
         SELL_COMMAND,
@@ -60,7 +62,8 @@ public enum Opcode {
     /** Returns whether the command can add a booking, a line, details or a departure. */
     public boolean canGrowState() {
         return switch (this) {
-            case HOLD, BUY, PURCHASE, EXCHANGE, LOAD_DEPARTURE, IMPORT_DEPARTURE, REPLACE_DEPARTURE -> true;
+            case HOLD, BUY, PURCHASE, EXCHANGE, LOAD_DEPARTURE, IMPORT_DEPARTURE, REPLACE_DEPARTURE, SET_FEED_RECORDS ->
+                true;
             default -> false;
         };
     }

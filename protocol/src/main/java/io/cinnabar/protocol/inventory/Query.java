@@ -182,6 +182,25 @@ public sealed interface Query<T> extends Operation<Result<T>> {
         }
     }
 
+    /**
+     * Reads the record of a {@link Command.RecordedImport}, or with a null {@code departure} those of {@link
+     * Command.SetFeedRecords}. The value is empty if there is none.
+     */
+    record GetImportRecord(@Nullable DepartureId departure) implements Query<byte[]> {
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            int offset = Envelope.begin(writer, 1);
+            Envelope.writeKey(
+                    writer, departure == null ? ImportFence.SEGMENT_KEY : departure.getSegmentKey(), Parts.HEADER_MASK);
+            Envelope.end(writer.writeEnum(Opcode.GET_IMPORT_RECORD), offset);
+        }
+
+        @Override
+        public Result<byte[]> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, ByteReader::readSizedBytes);
+        }
+    }
+
     /** Reads the list's rows of distinct departures, without the definitions of retired ones. An absent one has no row. */
     record GetSummaries(List<DepartureId> departures) implements Query<List<DepartureSummary>> {
         public GetSummaries {

@@ -30,6 +30,8 @@ import java.util.Set;
  * SUSPEND_DEPARTURE  source, expected state, bool requiresEmpty
  * CONDITIONAL        precondition, the body of a command
  * FENCED_IMPORT      i64 importId, expected fence, the body of a command; the second key is the fence's
+ * RECORDED_IMPORT    as FENCED_IMPORT, with the sized record and bool keepsStatus after the command's opcode
+ * SET_FEED_RECORDS   i64 importId, expected fence, sized records; the only key is the fence's
  *
  * lines    u8 count; each: u8 flags and key index, i32 definitionHash if flagged, u8 fromStop, u8 toStop,
  *          u8 seatCount, then u8 classIndex or u16 seats
@@ -43,7 +45,7 @@ final class RequestCodec {
             ByteWriter writer, Command<?> command, long requestIdHigh, long requestIdLow, long deadline) {
         DeclaredKeys keys = command instanceof Command.BookingCommand bookingCommand
                 ? DeclaredKeys.collect(bookingCommand)
-                : collectDepartureKey((Command.DepartureCommand) command);
+                : collectKeys(command);
         int offset = keys.beginEnvelope(writer);
         Envelope.writeCommandFields(writer, offset, requestIdHigh, requestIdLow, deadline);
         writeBody(writer, command, keys);
@@ -51,7 +53,10 @@ final class RequestCodec {
     }
 
     private static void writeBody(ByteWriter writer, Command<?> command, DeclaredKeys keys) {
-        writer.writeEnum(command.getOpcode());
+        writeFields(writer.writeEnum(command.getOpcode()), command, keys);
+    }
+
+    private static void writeFields(ByteWriter writer, Command<?> command, DeclaredKeys keys) {
         if (command instanceof Command.BookingCommand bookingCommand) {
             bookingCommand.getBookingId().write(writer);
         }
@@ -87,6 +92,18 @@ final class RequestCodec {
                 conditional.precondition().write(writer);
                 writeBody(writer, conditional.command(), keys);
             }
+            case RECORDED_IMPORT -> {
+                Command.RecordedImport recorded = (Command.RecordedImport) command;
+                Command.FencedImport fenced = recorded.fenced();
+                fenced.expectedFence().write(writer.writeLong(fenced.importId()));
+                writer.writeEnum(fenced.command().getOpcode()).writeSizedBytes(recorded.record());
+                writeFields(writer.writeBoolean(recorded.keepsStatus()), fenced.command(), keys);
+            }
+            case SET_FEED_RECORDS -> {
+                Command.SetFeedRecords update = (Command.SetFeedRecords) command;
+                update.expectedFence().write(writer.writeLong(update.importId()));
+                writer.writeSizedBytes(update.records());
+            }
             case SET_DELAY -> Varints.write(writer, ((Command.SetDelay) command).delayMinutes());
             case RETIRE_WITH_BOOKINGS ->
                 Varints.write(writer, ((Command.RetireDeparture) command).confirmedBookingCount());
@@ -94,13 +111,17 @@ final class RequestCodec {
         }
     }
 
-    private static DeclaredKeys collectDepartureKey(Command.DepartureCommand command) {
+    private static DeclaredKeys collectKeys(Command<?> command) {
         DeclaredKeys keys = new DeclaredKeys(2);
         long partMask = command instanceof Command.SetSeatsBlocked block
                 ? Parts.toPartMask(Seat.getCoachMask(block.seats()))
                 : Envelope.ALL_PARTS;
-        keys.add(command.departure().getSegmentKey(), partMask);
-        if (command instanceof Command.FencedImport) {
+        if (command instanceof Command.DepartureCommand departureCommand) {
+            keys.add(departureCommand.departure().getSegmentKey(), partMask);
+        }
+        if (command instanceof Command.FencedImport
+                || command instanceof Command.RecordedImport
+                || command instanceof Command.SetFeedRecords) {
             keys.add(ImportFence.SEGMENT_KEY, Envelope.ALL_PARTS);
         }
         return keys;
