@@ -11,6 +11,7 @@ import io.cinnabar.timetable.gtfs.Feed;
 import io.cinnabar.timetable.gtfs.GtfsImport;
 import io.cinnabar.timetable.gtfs.ImportSettings;
 import io.cinnabar.timetable.gtfs.Timetable;
+import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.rollingstock.RollingStock;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
@@ -68,7 +69,7 @@ public final class FeedOptions {
     @Option(
             names = "--train-names",
             paramLabel = "CSV",
-            description = "Decisions about the trips and departures that an import reports as ambiguous.")
+            description = "Names for trips, and answers to an import's questions.")
     @Nullable
     Path trainNamesFile;
 
@@ -109,6 +110,12 @@ public final class FeedOptions {
                             trainNamesFile == null ? AssignedNames.NONE : AssignedNames.load(trainNamesFile, encoding),
                             closeBefore,
                             retireAfter));
+        }
+    }
+
+    List<List<Train>> listCalendarOverlaps(Path feedPath, ImportSettings settings) {
+        try (Feed feed = Feed.open(feedPath, feedEncoding)) {
+            return GtfsImport.listCalendarOverlaps(feed, settings);
         }
     }
 

@@ -9,22 +9,25 @@ import io.cinnabar.cli.support.Table;
 import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.inventory.Rejection;
-import io.cinnabar.timetable.gtfs.AssignedNames;
 import io.cinnabar.timetable.gtfs.Timetable;
+import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.load.ConcurrentChangeException;
 import io.cinnabar.timetable.load.Difference;
 import io.cinnabar.timetable.load.LoadOptions;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
 import io.cinnabar.timetable.load.TimetableLoader;
-import io.cinnabar.timetable.match.ImportRecord;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -104,6 +107,20 @@ public final class ImportCommand extends ClientCommand {
                     "Accept the omission of a flag, or of rows of --train-names that merged trips, with which the departures were loaded.")
     boolean resetsOmitted;
 
+    @Option(
+            names = "--plan",
+            paramLabel = "CSV",
+            description =
+                    "Write the rows of --train-names to this file, and each open question with its proposed answer.")
+    @Nullable
+    Path planFile;
+
+    @Option(
+            names = "--accept-plan",
+            paramLabel = "HASH",
+            description = "Give each question of the printed plan with this hash its proposed answer.")
+    Set<String> acceptedPlans = new HashSet<>();
+
     private boolean isLoadStarted;
 
     private record ConcurrentChange(Rejection.Cause reason, boolean outcomeUnknown, String message) {}
@@ -134,11 +151,24 @@ public final class ImportCommand extends ClientCommand {
                 feedName,
                 choosePolicy(keepsWithdrawn, closesWithdrawn, "--close-withdrawn and --keep-withdrawn"),
                 choosePolicy(keepsManual, overwritesManual, "--overwrite-manual and --keep-manual"),
-                skipsConflicts);
+                skipsConflicts,
+                acceptedPlans);
+        if (planFile != null
+                && feedOptions.trainNamesFile != null
+                && Files.exists(planFile)
+                && Files.isSameFile(planFile, feedOptions.trainNamesFile)) {
+            throw createUsageError("--plan=%s would overwrite the file of --train-names".formatted(planFile));
+        }
         Timetable timetable = feedOptions.readTimetable(feedPath, closeBefore, retireAfter);
         timetable.summary().warnings().forEach(this::printWarning);
         if (isDryRun) {
             timetable.requireKnownCompositions(Set.of());
+            timetable.listOverlaps().stream()
+                    .map(pair -> pair.stream().map(Train::getBaseName).sorted().collect(Collectors.joining(" and ")))
+                    .distinct()
+                    .forEach(names ->
+                            printWarning("trains %s run together, so an import asks once whether they are coupled"
+                                    .formatted(names)));
             printValue(timetable.summary(), ImportCommand::printSummary);
             return ExitCode.OK;
         }
@@ -150,7 +180,8 @@ public final class ImportCommand extends ClientCommand {
         if (reopenedCount > 0) {
             printWarning("reopened %d departures whose sales an unfinished import had closed".formatted(reopenedCount));
         }
-        TimetableLoader loader = TimetableLoader.compare(submitter, timetable, options);
+        TimetableLoader loader = TimetableLoader.compare(
+                submitter, timetable, options, () -> feedOptions.listCalendarOverlaps(feedPath, timetable.settings()));
         if (!isDiff && !resetsOmitted) {
             requireEarlierFlags(loader);
         }
@@ -165,6 +196,13 @@ public final class ImportCommand extends ClientCommand {
         } else {
             printSummary(timetable.summary(), getOut());
             printReport(report, getOut());
+        }
+        if (planFile != null) {
+            Map<String, String> notesByRow = new LinkedHashMap<>();
+            report.questions()
+                    .forEach(question ->
+                            notesByRow.put(question.answers().getFirst(), String.join("; ", question.listMessages())));
+            timetable.settings().assignedNames().writeFile(planFile, notesByRow);
         }
         long undecidedCount = loader.countUndecidedWithdrawals();
         printAdvice(report, undecidedCount);
@@ -187,13 +225,12 @@ public final class ImportCommand extends ClientCommand {
             err.println(
                     "A departure in conflict is left as it was. Exchange or cancel the listed bookings, and unblock the listed seats.");
         }
-        if (report.ambiguousCount() > 0) {
+        if (report.planHash() != null) {
+            err.printf(
+                    "%d questions are open. If the first answer of each is true, run:%n  %s --accept-plan %s%n",
+                    report.questions().size(), formatCommandLine(), report.planHash());
             err.println(
-                    "Decide each ambiguous departure with one of its printed rows, or with all that \"and\" joins, in a CSV file for --train-names with the header "
-                            + String.join(",", AssignedNames.COLUMNS)
-                            + ". Give a trip a new name if it is another train."
-                            + " The row `,*,,separate,` decides the departures of other feeds and of operators."
-                            + " If two departures are one train, exchange the bookings of one to the other.");
+                    "Otherwise write the answers to a file with --plan FILE, correct them, and pass that file as --train-names.");
         }
         if (report.manualCount() > 0) {
             err.println("To decide about the manual changes, import with --keep-manual or --overwrite-manual.");
@@ -206,6 +243,13 @@ public final class ImportCommand extends ClientCommand {
                     "%d withdrawn departures are on sale. Import with --close-withdrawn, or with --keep-withdrawn if the feed is incomplete.%n",
                     undecidedCount);
         }
+    }
+
+    private String formatCommandLine() {
+        return spec.root().commandLine().getParseResult().originalArgs().stream()
+                .map(argument ->
+                        argument.matches("[\\w@%+=:,./-]+") ? argument : "'" + argument.replace("'", "'\\''") + "'")
+                .collect(Collectors.joining(" ", "cinnabar ", ""));
     }
 
     @Override
@@ -223,18 +267,11 @@ public final class ImportCommand extends ClientCommand {
 
     /** A forgotten flag would sell seats that the train lacks, or reopen the sales of a train that has left. */
     private static void requireEarlierFlags(TimetableLoader loader) {
-        Set<ImportRecord.Input> omittedInputs = loader.findOmittedInputs();
-        List<String> omittedFlags = omittedInputs.stream()
-                .map(input -> "--" + input.name().toLowerCase(Locale.ROOT).replace('_', '-'))
-                .toList();
-        if (!omittedFlags.isEmpty()) {
+        List<String> omittedInputs = loader.findOmittedInputs();
+        if (!omittedInputs.isEmpty()) {
             throw new IllegalArgumentException(
-                    "nothing was loaded, because omitting %s would differ from the import of the loaded departures; pass the earlier values, or --reset-omitted%s"
-                            .formatted(
-                                    String.join(", ", omittedFlags),
-                                    loader.describeOmittedMerge()
-                                            .map(text -> "\n" + text)
-                                            .orElse("")));
+                    "nothing was loaded, because earlier imports had %s; pass each again, or --reset-omitted"
+                            .formatted(Table.removeControlCharacters(String.join(", ", omittedInputs))));
         }
     }
 

@@ -9,13 +9,18 @@ import io.cinnabar.timetable.csv.CsvRow;
 import io.cinnabar.timetable.csv.Location;
 import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.itinerary.Call;
+import java.io.IOException;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,28 +33,45 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The operator's decisions about identity, each for one date or for all: the departure name of a trip, or that a
- * departure is none of the trips.
- */
+/** The rows of {@code --train-names}: the departure names of trips, and the answers to an import's questions. */
 public final class AssignedNames {
     public static final AssignedNames NONE = new AssignedNames();
 
-    public static final List<String> COLUMNS = List.of("trip_id", "train", "date", "status", "start_time");
+    public static final List<String> COLUMNS =
+            List.of("trip_id", "train", "date", "status", "start_time", "question_id");
 
-    /** The status of a trip's row, which declares that its train is not a cancelled or separate departure. */
-    public static final String NEW_TRAIN_STATUS = "new";
-
+    private static final Pattern QUESTION_ID = Pattern.compile("q[0-9a-f]{16}");
     private static final String WILDCARD = "*";
     private static final Pattern DATED_NAME = Pattern.compile("(.+)@([0-9]{4}-[0-9]{2}-[0-9]{2})");
     private static final Pattern NEEDS_QUOTES = Pattern.compile("[,\"\r\n]");
 
-    /** Why the feed has no train for a departure. */
+    /** An answer that names no train. */
     public enum Status {
         /** Its train does not run. */
         CANCELLED,
         /** The feed does not describe its train. */
-        SEPARATE
+        SEPARATE,
+        /** The departure stays as it is, and the candidates are not loaded. */
+        IGNORE,
+        /** Two trains that run together have their own coaches. */
+        COUPLED
+    }
+
+    /** A row with a {@code question_id}. Without a {@code status}, the question's departure is the row's trip. */
+    public record Answer(
+            @Nullable Status status,
+            String tripId,
+            @Nullable LocalDate date,
+            int startSeconds,
+            Location location) {
+        /** A row without a trip selects every train. */
+        public boolean selectsTrain(Train train) {
+            return tripId.isEmpty()
+                    || (tripId.equals(train.getTripId())
+                            && (date == null || date.equals(train.getDate()))
+                            && (startSeconds == Call.NO_TIME
+                                    || startSeconds == train.getRun().getStartSeconds()));
+        }
     }
 
     /**
@@ -57,19 +79,26 @@ public final class AssignedNames {
      *
      * @param departureDate null for the trip's date, or an adjacent one at about the trip's times
      * @param hasStartTime whether it applies to one start of a trip in {@code frequencies.txt}
-     * @param hasDate whether it applies to one service date
      */
-    record Assignment(String name, @Nullable LocalDate departureDate, boolean hasStartTime, boolean hasDate) {}
+    record Assignment(String name, @Nullable LocalDate departureDate, boolean hasStartTime) {}
 
     private record Key(String tripId, @Nullable LocalDate date, int startSeconds) {}
 
-    private record Row(Assignment assignment, Location location) {}
-
-    private record DepartureKey(String name, @Nullable LocalDate date) {}
+    private record Row(Key key, Assignment assignment, Location location) {
+        String format() {
+            return formatCells(
+                    key.tripId(),
+                    assignment.name() + (assignment.departureDate() == null ? "" : "@" + assignment.departureDate()),
+                    Objects.toString(key.date(), ""),
+                    "",
+                    formatStartTime(key.startSeconds()));
+        }
+    }
 
     private final Map<Key, Row> rows = new LinkedHashMap<>();
-    private final Map<DepartureKey, Status> statuses = new HashMap<>();
-    private final Set<Key> newTrainKeys = new HashSet<>();
+    private final Set<Optional<LocalDate>> wildcardDates = new HashSet<>();
+    private final Map<String, List<Answer>> answersByQuestionId = new HashMap<>();
+    private final Set<String> formattedRows = new LinkedHashSet<>();
 
     private AssignedNames() {}
 
@@ -77,15 +106,11 @@ public final class AssignedNames {
         AssignedNames names = new AssignedNames();
         CsvFile.read(file.toString(), CsvFile.open(file), encoding, COLUMNS.subList(0, 2), row -> {
             row.requireKnownColumns(COLUMNS);
-            if (row.getText("status").isEmpty()) {
-                names.readAssignment(row);
-            } else if (row.getText("status").equalsIgnoreCase(NEW_TRAIN_STATUS)) {
-                row.requireDate("date");
-                names.newTrainKeys.add(names.readAssignment(row));
-            } else {
-                names.readStatus(row);
+            if (names.formattedRows.add(
+                    formatCells(COLUMNS.stream().map(row::getText).toArray(String[]::new)))) {
+                names.readRow(row);
             }
-            if (names.rows.size() + names.statuses.size() > Timetable.MAX_DEPARTURE_COUNT) {
+            if (names.formattedRows.size() > Timetable.MAX_DEPARTURE_COUNT) {
                 throw row.getLocation()
                         .createError("the file has more than %d rows".formatted(Timetable.MAX_DEPARTURE_COUNT));
             }
@@ -93,84 +118,79 @@ public final class AssignedNames {
         return names;
     }
 
-    /**
-     * Returns the row that identifies {@code train} as the departure {@code id}, for a message that puts it in backticks. If
-     * rows merge its trips, it returns one for each, because a single row would split the train.
-     */
-    public static String formatRow(Train train, DepartureId id) {
-        return formatRow(train, id, "");
+    /** Writes these rows and those of {@code notesByRow}. The byte order mark makes the file independent of {@code --encoding}. */
+    public void writeFile(Path file, Map<String, String> notesByRow) throws IOException {
+        List<String> lines = new ArrayList<>(List.of("\uFEFF" + String.join(",", COLUMNS) + ",note"));
+        formattedRows.forEach(row -> lines.add(row + ","));
+        notesByRow.forEach((row, note) -> lines.add(row + "," + formatCells(note)));
+        Files.write(file, lines);
     }
 
-    /** The same with a {@code status}, which is empty or {@link #NEW_TRAIN_STATUS}. */
-    public static String formatRow(Train train, DepartureId id, String status) {
-        return train.listNamingTrips().stream()
-                .map(trip -> formatCells(
-                        trip.getTripId(),
-                        Math.abs(id.getServiceDate().toEpochDay()
-                                                        - trip.getDate().toEpochDay())
-                                                == 1
-                                        || !id.getServiceDate().equals(train.getDate())
-                                ? id.toString()
-                                : id.getTrain(),
-                        trip.getDate().toString(),
-                        status,
-                        formatStartTime(trip)))
-                .collect(Collectors.joining("` and `"));
-    }
-
-    private static String formatStartTime(Train train) {
-        return train.getRun().isRepetition()
-                ? TripReader.formatTime(train.getRun().getStartSeconds())
-                : "";
-    }
-
-    /** Returns the row that gives the departure {@code id} a status. */
-    public static String formatRow(DepartureId id, Status status) {
+    /** Returns the answer that identifies {@code train} as the departure {@code id}. */
+    public static String formatRow(Train train, DepartureId id, String questionId) {
         return formatCells(
-                "", id.getTrain(), id.getServiceDate().toString(), status.name().toLowerCase(Locale.ROOT), "");
+                train.getTripId(),
+                id.getServiceDate().equals(train.getDate()) ? id.getTrain() : id.toString(),
+                train.getDate().toString(),
+                "",
+                formatStartTime(train.getRun().isRepetition() ? train.getRun().getStartSeconds() : Call.NO_TIME),
+                questionId);
     }
 
-    public @Nullable Status findStatus(DepartureId id) {
-        return statuses.getOrDefault(
-                new DepartureKey(id.getTrain(), id.getServiceDate()),
-                statuses.get(new DepartureKey(id.getTrain(), null)));
+    public static String formatRow(DepartureId id, Status status, String questionId) {
+        return formatCells(
+                "",
+                id.getTrain(),
+                id.getServiceDate().toString(),
+                status.name().toLowerCase(Locale.ROOT),
+                "",
+                questionId);
+    }
+
+    /** Returns one answer at most, or several that are {@link Status#IGNORE}. */
+    public List<Answer> listAnswers(String questionId) {
+        return answersByQuestionId.getOrDefault(questionId, List.of()).stream()
+                .filter(answer -> answer.status() != Status.COUPLED)
+                .toList();
+    }
+
+    /** Returns the hashes of the questions whose answer is {@link Status#COUPLED}. */
+    public List<Long> listCoupledPairs() {
+        return answersByQuestionId.entrySet().stream()
+                .filter(entry -> entry.getValue().getFirst().status() == Status.COUPLED)
+                .map(entry -> HexFormat.fromHexDigitsToLong(entry.getKey().substring(1)))
+                .toList();
     }
 
     /** Returns whether the row for all separate departures exists with {@code date}, or without a date if it is null. */
     public boolean hasWildcard(@Nullable LocalDate date) {
-        return statuses.containsKey(new DepartureKey(WILDCARD, date));
+        return wildcardDates.contains(Optional.ofNullable(date));
     }
 
-    /** Returns the names that the rows for {@code date} and those without a date give to several trips. */
-    public Set<String> findSharedNames(LocalDate date) {
-        Map<String, Key> firstKeysByName = new HashMap<>();
+    /** Returns the names that several rows assign. */
+    public Set<String> listSharedNames() {
         Set<String> names = new HashSet<>();
-        rows.forEach((key, row) -> {
-            if (key.date() == null || key.date().equals(date)) {
-                Key tripKey = new Key(key.tripId(), null, key.startSeconds());
-                String name = row.assignment().name();
-                if (!firstKeysByName.computeIfAbsent(name, _ -> tripKey).equals(tripKey)) {
-                    names.add(name);
-                }
-            }
-        });
-        return names;
-    }
-
-    /** Returns whether the rows without a date give one name to all trips of {@code train} that have a row. */
-    public boolean hasCommonUndatedName(Train train) {
-        Set<Optional<String>> names = train.listNamingTrips().stream()
-                .map(trip ->
-                        findRow(trip.getRun(), null).map(row -> row.assignment().name()))
+        return rows.values().stream()
+                .map(row -> row.assignment().name())
+                .filter(name -> !names.add(name))
                 .collect(Collectors.toSet());
-        return names.size() == 1 && !names.contains(Optional.empty());
     }
 
-    /** Returns whether each row that names a trip of {@code train} has {@link #NEW_TRAIN_STATUS}. */
-    public boolean isDeclaredNew(Train train) {
-        return train.listNamingTrips().stream()
-                .allMatch(trip -> Stream.of(trip.getRun().getStartSeconds(), Call.NO_TIME)
-                        .anyMatch(start -> newTrainKeys.contains(new Key(trip.getTripId(), trip.getDate(), start))));
+    /** Returns the rows that name trips, in canonical form. */
+    public Set<String> listNamingRows() {
+        return rows.values().stream().map(Row::format).collect(Collectors.toSet());
+    }
+
+    /** Returns those that merge the trips of {@code train}, each with its date or {@link LocalDate#MAX}. */
+    public Map<String, LocalDate> listMergingRows(Train train) {
+        Map<String, LocalDate> datesByRow = new HashMap<>();
+        if (train.getMerge() == Train.Merge.BY_NAME) {
+            train.listNamingTrips().stream()
+                    .flatMap(trip -> findRow(trip.getRun(), trip.getDate()).stream())
+                    .forEach(row -> datesByRow.put(
+                            row.format(), requireNonNullElse(row.key().date(), LocalDate.MAX)));
+        }
+        return datesByRow;
     }
 
     @Nullable
@@ -233,7 +253,7 @@ public final class AssignedNames {
         });
     }
 
-    private Key readAssignment(CsvRow row) {
+    private void readAssignment(CsvRow row) {
         Key key = new Key(row.requireText("trip_id"), row.getDate("date"), TripReader.parseTime(row, "start_time"));
         String name = TrainNumbers.requireLabel(row, "train");
         LocalDate departureDate = null;
@@ -245,14 +265,12 @@ public final class AssignedNames {
         if (!name.equals(Labels.toLabel(name))) {
             throw row.createError("train", "is not one line of at most %d bytes".formatted(Limits.MAX_LABEL_BYTES));
         }
-        Assignment assignment =
-                new Assignment(name, departureDate, key.startSeconds() != Call.NO_TIME, key.date() != null);
-        Row earlier = rows.putIfAbsent(key, new Row(assignment, row.getLocation()));
+        Assignment assignment = new Assignment(name, departureDate, key.startSeconds() != Call.NO_TIME);
+        Row earlier = rows.putIfAbsent(key, new Row(key, assignment, row.getLocation()));
         if (earlier != null && !earlier.assignment().equals(assignment)) {
             throw row.createError(
                     "trip_id", "has another train in line " + earlier.location().lineNumber());
         }
-        return key;
     }
 
     private static LocalDate parseDepartureDate(CsvRow row, String text) {
@@ -264,24 +282,55 @@ public final class AssignedNames {
         }
     }
 
-    private void readStatus(CsvRow row) {
+    /** Without a {@code question_id}, only a trip's row and the wildcard have an effect. */
+    private void readRow(CsvRow row) {
         Status status = switch (row.getText("status").toLowerCase(Locale.ROOT)) {
+            case "", "new" -> null;
             case "cancelled", "canceled" -> Status.CANCELLED;
             case "separate" -> Status.SEPARATE;
-            default -> throw row.createError("status", "is neither cancelled nor separate nor new");
+            case "ignore" -> Status.IGNORE;
+            case "coupled" -> Status.COUPLED;
+            default -> throw row.createError("status", "is neither cancelled nor separate nor ignore nor coupled");
         };
-        if (!row.getText("trip_id").isEmpty() || !row.getText("start_time").isEmpty()) {
+        if (status != null
+                && status != Status.IGNORE
+                && !(row.getText("trip_id") + row.getText("start_time")).isEmpty()) {
             throw row.createError("status", "applies to a departure, so trip_id and start_time must be empty");
         }
-        if (status == Status.CANCELLED && row.getText("train").equals(WILDCARD)) {
-            throw row.createError("train", "needs status=separate; list each cancelled departure");
-        }
-        // Release 0.1 did not normalize the numbers in its names.
-        for (String name : List.of(row.requireText("train"), TrainNumbers.requireLabel(row, "train"))) {
-            if (statuses.computeIfAbsent(new DepartureKey(name, row.getDate("date")), _ -> status) != status) {
-                throw row.createError("status", "differs from that of an earlier row for the departure");
+        if (status != null && row.getText("train").equals(WILDCARD)) {
+            if (status != Status.SEPARATE) {
+                throw row.createError("train", "needs status=separate");
             }
+            wildcardDates.add(Optional.ofNullable(row.getDate("date")));
+        } else if (!row.getText("question_id").isEmpty() || status == Status.IGNORE || status == Status.COUPLED) {
+            readAnswer(row, status);
+        } else if (status == null) {
+            readAssignment(row);
         }
+    }
+
+    private void readAnswer(CsvRow row, @Nullable Status status) {
+        String questionId = row.requireText("question_id").toLowerCase(Locale.ROOT);
+        if (!QUESTION_ID.matcher(questionId).matches()) {
+            throw row.createError("question_id", "is not q and 16 hexadecimal digits, as an import prints it");
+        }
+        List<Answer> answers = answersByQuestionId.computeIfAbsent(questionId, _ -> new ArrayList<>());
+        if (!answers.isEmpty() && (status == null || answers.getFirst().status() != status)) {
+            throw row.createError(
+                    "question_id",
+                    "has another answer in line %d; to merge trips, give them one name in rows of --train-names without a question_id"
+                            .formatted(answers.getFirst().location().lineNumber()));
+        }
+        answers.add(new Answer(
+                status,
+                status == null ? row.requireText("trip_id") : row.getText("trip_id"),
+                row.getDate("date"),
+                TripReader.parseTime(row, "start_time"),
+                row.getLocation()));
+    }
+
+    private static String formatStartTime(int seconds) {
+        return seconds == Call.NO_TIME ? "" : TripReader.formatTime(seconds);
     }
 
     private static String formatCells(String... cells) {

@@ -4,11 +4,9 @@ import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.timetable.csv.InputException;
-import io.cinnabar.timetable.itinerary.Itinerary;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,6 +41,24 @@ public final class GtfsImport {
         DateRange validity = ServiceCalendar.readValidity(feed);
         LocalDate first = today.isBefore(validity.first()) || today.isAfter(validity.last()) ? validity.first() : today;
         return new DateRange(first, Collections.min(List.of(first.plusDays(dayCount - 1L), validity.last())));
+    }
+
+    /**
+     * Returns the trains that run together on any date from the first imported one, so that an import asks about all at
+     * once. An error in a trip of another date stops only the import of that date, and yields no pairs here.
+     */
+    public static List<List<Train>> listCalendarOverlaps(Feed feed, ImportSettings settings) {
+        LocalDate firstDate = settings.dates().first();
+        DateRange dates = new DateRange(firstDate, firstDate.plusDays(ImportSettings.MAX_DAY_COUNT));
+        try {
+            return CoupledTrains.findPairsOfRuns(
+                    new TripReader(feed, new Warnings()).readRuns(settings, dates),
+                    dates,
+                    readTimeZone(feed),
+                    settings.assignedNames());
+        } catch (InputException e) {
+            return List.of();
+        }
     }
 
     private Timetable read(Feed feed) {
@@ -135,17 +151,9 @@ public final class GtfsImport {
         List<Train> trips = new ArrayList<>();
         for (LocalDate date : comparedDates.listDates()) {
             int dayIndex = comparedDates.indexOf(date);
-            // This is not midnight on the days on which daylight saving time starts or ends.
-            long origin =
-                    date.atTime(LocalTime.NOON).atZone(zone).minusHours(12).toEpochSecond();
             for (Run run : runs) {
                 if (run.days().get(dayIndex)) {
-                    trips.add(new Train(
-                            run,
-                            date,
-                            new Itinerary(origin + run.shiftSeconds(), run.calls()),
-                            settings.assignedNames().findAssignment(run, date),
-                            Train.Merge.NONE));
+                    trips.add(Train.create(run, date, zone, settings.assignedNames()));
                 }
             }
         }

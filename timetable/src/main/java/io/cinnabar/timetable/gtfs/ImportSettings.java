@@ -8,9 +8,10 @@ import io.cinnabar.timetable.rollingstock.RollingStock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param trainColumn the column of {@code trips.txt} or {@code routes.txt} with the train number; null for {@code
  *     trip_short_name}, which may be absent
  * @param closeBefore sales close this long before the train leaves its last stop with pickup; null for never
- * @param retireAfter a departure is removed this long after its last arrival; null for never
+ * @param retireAfter a departure is removed this long after its latest stop time; null for never
  */
 public record ImportSettings(
         DateRange dates,
@@ -39,7 +40,7 @@ public record ImportSettings(
             .boxed()
             .collect(Collectors.toUnmodifiableSet());
 
-    private static final int MAX_DAY_COUNT = 1100;
+    static final int MAX_DAY_COUNT = 1100;
 
     public ImportSettings {
         long dayCount = ChronoUnit.DAYS.between(dates.first(), dates.last()) + 1;
@@ -59,29 +60,51 @@ public record ImportSettings(
                 id,
                 itinerary.toStops(),
                 rollingStock.getCoaches(names.listNames(train, id), train.getDate()),
-                closeBefore == null
-                        ? null
-                        : itinerary
-                                .toInstant(findLastPickupSeconds(itinerary.calls()))
-                                .minus(closeBefore),
-                retireAfter == null ? null : computeRetireTime(itinerary, retireAfter));
+                computeCloseTime(itinerary),
+                computeRetireTime(
+                        itinerary.toInstant(itinerary.calls().getLast().departureSeconds())));
     }
 
-    /** The cluster rejects a retire time before any stop time, and the last stop may have a later departure. */
-    private static Instant computeRetireTime(Itinerary itinerary, Duration retireAfter) {
-        Call last = itinerary.calls().getLast();
-        return Collections.max(List.of(
-                itinerary.toInstant(last.arrivalSeconds()).plus(retireAfter),
-                itinerary.toInstant(last.departureSeconds())));
-    }
-
-    /** Returns the departure time of the last stop with pickup and a time; the terminus has no pickup. */
-    private static int findLastPickupSeconds(List<Call> calls) {
+    /** Counts from the last timed stop with pickup, or else from the first stop. Returns null without a flag or that time. */
+    public @Nullable Instant computeCloseTime(Itinerary itinerary) {
+        List<Call> calls = itinerary.calls();
         int index = calls.size() - 2;
         while (index > 0
                 && !(calls.get(index).pickupAllowed() && calls.get(index).hasTime())) {
             index--;
         }
-        return calls.get(index).departureSeconds();
+        return closeBefore == null || !calls.get(index).hasTime()
+                ? null
+                : itinerary.toInstant(calls.get(index).departureSeconds()).minus(closeBefore);
+    }
+
+    public @Nullable Instant computeRetireTime(Instant latestStopTime) {
+        return retireAfter == null ? null : latestStopTime.plus(retireAfter);
+    }
+
+    /** Returns the values of the flags that every later import needs, by name. That of a file is empty. */
+    public Map<String, String> listFlags() {
+        Map<String, String> flags = new TreeMap<>();
+        if (rollingStock.hasLayoutsFile()) {
+            flags.put("--layouts", "");
+        }
+        if (rollingStock.hasCompositionsFile()) {
+            flags.put("--compositions", "");
+        }
+        if (closeBefore != null) {
+            flags.put("--close-before", closeBefore.toSeconds() + "s");
+        }
+        if (retireAfter != null) {
+            flags.put("--retire-after", retireAfter.toSeconds() + "s");
+        }
+        if (trainColumn != null) {
+            flags.put("--train-column", trainColumn);
+        }
+        if (!routeTypes.equals(RAIL_ROUTE_TYPES)) {
+            flags.put(
+                    "--route-types",
+                    routeTypes.stream().sorted().map(String::valueOf).collect(Collectors.joining(",")));
+        }
+        return flags;
     }
 }

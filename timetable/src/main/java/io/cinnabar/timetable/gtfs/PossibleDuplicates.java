@@ -1,5 +1,6 @@
 package io.cinnabar.timetable.gtfs;
 
+import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
@@ -16,7 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Finds the pairs among the merged trains of a feed that are not evidently two trains. */
-final class PossibleDuplicates {
+public final class PossibleDuplicates {
     /** Two trains without evidently different numbers that are closer than this are more likely one train, rounded differently. */
     static final int MIN_HEADWAY_SECONDS = 90;
 
@@ -60,6 +61,20 @@ final class PossibleDuplicates {
                 }
             }
         }
+    }
+
+    /** Returns whether {@code train} runs together with a departure that is not in the feed, or may be a listing of it. */
+    public static boolean mayBeListingOf(Train train, String number, Itinerary itinerary) {
+        Alignment alignment = new Alignment(train.getItinerary(), itinerary);
+        NumberDigits digits = new NumberDigits(number);
+        if (train.getDigits().isEvidentlyDifferent(digits)) {
+            return alignment.hasEqualTimeOnSection();
+        }
+        return alignment.hasEqualTimeOnSection()
+                || (alignment.hasCommonLeg() && alignment.mayBeCloserThan(MIN_HEADWAY_SECONDS))
+                || (train.mayHaveNumber(number) && train.getItinerary().runsDuring(itinerary))
+                || (train.getDigits().sharesWholeNumber(digits)
+                        && (areTooClose(alignment, true) || alignment.overlapsInTime()));
     }
 
     /** Different stations are no evidence of different trains: each listing may omit stops, or name other platforms. */

@@ -3,10 +3,8 @@ package io.cinnabar.timetable.gtfs;
 import io.cinnabar.timetable.csv.Location;
 import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.itinerary.Call;
-import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * A trip, or one repetition of a trip in {@code frequencies.txt}, that runs on at least one date that is read.
@@ -14,7 +12,6 @@ import java.util.function.Predicate;
  * @param number the train number, or empty if the feed gives none
  * @param numberKey equal for all spellings of {@code number}
  * @param days the indexes of its dates in the range that is read
- * @param runsOnDate also covers a week before and after that range
  * @param shiftSeconds added to every time in {@code calls}, which repetitions share
  */
 record Run(
@@ -25,7 +22,7 @@ record Run(
         String numberKey,
         NumberDigits digits,
         BitSet days,
-        Predicate<LocalDate> runsOnDate,
+
         List<Call> calls,
         int shiftSeconds,
         boolean isRepetition) {

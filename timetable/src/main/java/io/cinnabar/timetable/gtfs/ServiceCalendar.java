@@ -13,7 +13,6 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reads on which dates each service runs. */
@@ -34,15 +33,6 @@ final class ServiceCalendar {
     private static final List<String> EXCEPTION_COLUMNS = List.of("service_id", "date", "exception_type");
     private static final int EXCEPTION_ADDED = 1;
     private static final int EXCEPTION_REMOVED = 2;
-    private static final int DAYS_PER_WEEK = 7;
-
-    /**
-     * The dates of one service.
-     *
-     * @param days the indexes of its dates in the range that is read
-     * @param runsOnDate also covers a week before and after that range
-     */
-    record Service(BitSet days, Predicate<LocalDate> runsOnDate) {}
 
     private ServiceCalendar() {}
 
@@ -51,14 +41,14 @@ final class ServiceCalendar {
      *
      * @param addedServices gets the first row that gives a service one of {@code dates}, except additions to a weekly service
      */
-    static Map<String, Service> readServices(
+    static Map<String, BitSet> readServices(
             Feed feed, DateRange dates, Warnings warnings, Map<String, CsvRow> addedServices) {
         if (!feed.hasFile(CALENDAR_FILE) && !feed.hasFile(EXCEPTIONS_FILE)) {
             throw new InputException("the feed has neither %s nor %s".formatted(CALENDAR_FILE, EXCEPTIONS_FILE));
         }
         Map<String, BitSet> services = new HashMap<>();
-        DateRange extendedDates = dates.addMargin(DAYS_PER_WEEK);
-        List<LocalDate> allDates = extendedDates.listDates();
+
+        List<LocalDate> allDates = dates.listDates();
         // Several rows for one service are not in the reference, but can only mean their union.
         feed.readOptionalFile(CALENDAR_FILE, CALENDAR_COLUMNS, row -> {
             LocalDate start = row.requireDate("start_date");
@@ -70,13 +60,11 @@ final class ServiceCalendar {
             weekdays.removeIf(day -> row.requireInteger(CALENDAR_COLUMNS.get(day.ordinal()), 0, 1) == 0);
             String serviceId = row.requireText("service_id");
             BitSet days = services.computeIfAbsent(serviceId, _ -> new BitSet());
-            int lastIndex = Math.min(extendedDates.indexOf(end), allDates.size() - 1);
-            for (int index = Math.max(extendedDates.indexOf(start), 0); index <= lastIndex; index++) {
+            int lastIndex = Math.min(dates.indexOf(end), allDates.size() - 1);
+            for (int index = Math.max(dates.indexOf(start), 0); index <= lastIndex; index++) {
                 if (weekdays.contains(allDates.get(index).getDayOfWeek())) {
                     days.set(index);
-                    if (dates.contains(allDates.get(index))) {
-                        addedServices.putIfAbsent(serviceId, row);
-                    }
+                    addedServices.putIfAbsent(serviceId, row);
                 }
             }
         });
@@ -103,18 +91,11 @@ final class ServiceCalendar {
                     throw row.createError(
                             "date", "is both added to and removed from service_id=" + InputException.quote(serviceId));
                 }
-            }
-            if (extendedDates.contains(date)) {
-                days.set(extendedDates.indexOf(date), type == EXCEPTION_ADDED);
+
+                days.set(dates.indexOf(date), type == EXCEPTION_ADDED);
             }
         });
-        Map<String, Service> servicesById = new HashMap<>();
-        services.forEach((serviceId, days) -> servicesById.put(
-                serviceId,
-                new Service(
-                        days.get(DAYS_PER_WEEK, allDates.size() - DAYS_PER_WEEK),
-                        date -> extendedDates.contains(date) && days.get(extendedDates.indexOf(date)))));
-        return servicesById;
+        return services;
     }
 
     /** Returns the dates of {@code feed_info.txt}, and for those that it omits the extremes of the calendar. */

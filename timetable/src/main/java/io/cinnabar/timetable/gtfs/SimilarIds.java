@@ -39,7 +39,9 @@ final class SimilarIds {
         String similarId = knownIdsByFoldedId.get(foldId(row.getText(column)));
         if (similarId != null) {
             throw row.createError(
-                    column, "is not in %s, which spells it %s".formatted(fileName, InputException.quote(similarId)));
+                    column,
+                    "is not in %s, which spells it %s; a spreadsheet may have changed the padding or case of either"
+                            .formatted(fileName, InputException.quote(similarId)));
         }
     }
 

@@ -56,6 +56,7 @@ final class Stations {
         return stationsByStopId.computeIfAbsent(stopTime.requireText("stop_id"), stopId -> {
             Row stop = rows.get(stopId);
             if (stop == null) {
+                new SimilarIds("stops.txt", rows.keySet()).requireNoSimilarId(stopTime, "stop_id");
                 throw stopTime.createError("stop_id", "is not in stops.txt");
             }
             Row root = findRoot(stop);

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,8 +54,19 @@ public record Timetable(
 
     /** Throws if rows would merge one of {@code newTrains} with another trip, but for the spelling of their names. */
     public void requireDistinctNames(List<Train> newTrains) {
-        OverlappingTrips.requireDistinctNames(newTrains, trains, (int)
-                ChronoUnit.DAYS.between(comparedDates.first(), settings.dates().first()));
+        OverlappingTrips.requireDistinctNames(newTrains, trains, getMarginDayCount());
+    }
+
+    public int getMarginDayCount() {
+        return comparedDates.indexOf(settings.dates().first());
+    }
+
+    /** Returns the pairs of trains that run together, of which at least one is imported. */
+    public List<List<Train>> listOverlaps() {
+        return CoupledTrains.findPairs(
+                trains,
+                (first, second) -> settings.dates().contains(first.getDate())
+                        || settings.dates().contains(second.getDate()));
     }
 
     /** Returns the definition of {@code train} as the departure {@code id}, whose name an earlier edition may have set. */

@@ -6,6 +6,8 @@ import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.gtfs.AssignedNames.Assignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +32,6 @@ public final class Train {
 
     private String name = "";
 
-    Train(Run run, LocalDate date, Itinerary itinerary, @Nullable Assignment assignment, Merge merge) {
-        this(run, date, itinerary, assignment, merge, List.of());
-    }
-
     Train(
             Run run,
             LocalDate date,
@@ -47,6 +45,18 @@ public final class Train {
         this.itinerary = itinerary;
         this.assignment = assignment;
         this.merge = merge;
+    }
+
+    static Train create(Run run, LocalDate date, ZoneId zone, AssignedNames names) {
+        // This is not midnight on the days on which daylight saving time starts or ends.
+        long origin = date.atTime(LocalTime.NOON).atZone(zone).minusHours(12).toEpochSecond();
+        return new Train(
+                run,
+                date,
+                new Itinerary(origin + run.shiftSeconds(), run.calls()),
+                names.findAssignment(run, date),
+                Merge.NONE,
+                List.of());
     }
 
     public LocalDate getDate() {
@@ -108,19 +118,9 @@ public final class Train {
                                 && !assignment.departureDate().equals(otherAssignment.departureDate())));
     }
 
-    /** Returns whether the feed's calendar has its trip on {@code otherDate}, which is at most a week from its own. */
-    public boolean runsOnDate(LocalDate otherDate) {
-        return run.runsOnDate().test(otherDate);
-    }
-
     /** Returns whether both are one start of one trip, whatever their dates. */
     public boolean hasRunOf(Train other) {
         return getTripId().equals(other.getTripId()) && run.getStartSeconds() == other.run.getStartSeconds();
-    }
-
-    public boolean isMergedByUndatedRows() {
-        return merge == Merge.BY_NAME
-                && mergedTrips.stream().noneMatch(trip -> trip.assignment != null && trip.assignment.hasDate());
     }
 
     public Merge getMerge() {
@@ -142,12 +142,6 @@ public final class Train {
         return TrainNames.findFreeName(this, isFree);
     }
 
-    public Train withItinerary(Itinerary newItinerary) {
-        Train train = new Train(run, date, newItinerary, assignment, merge, mergedTrips);
-        train.name = name;
-        return train;
-    }
-
     /** Returns the trips whose rows must change together to rename it. Each has its own service date. */
     List<Train> listNamingTrips() {
         return mergedTrips.isEmpty()
@@ -166,7 +160,7 @@ public final class Train {
     }
 
     /** Returns the name without a suffix. */
-    String getBaseName() {
+    public String getBaseName() {
         return run.number().isEmpty() ? Labels.toLabel(run.tripId()) : run.number();
     }
 

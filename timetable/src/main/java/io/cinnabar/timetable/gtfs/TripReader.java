@@ -1,6 +1,5 @@
 package io.cinnabar.timetable.gtfs;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.cinnabar.protocol.inventory.Limits;
@@ -67,11 +66,15 @@ final class TripReader {
     List<Run> readRuns(ImportSettings settings, DateRange dates) {
         Map<String, CsvRow> addedServices = new LinkedHashMap<>();
         Map<String, Route> routes = readRoutes(settings.trainColumn());
-        Map<String, ServiceCalendar.Service> services =
-                ServiceCalendar.readServices(feed, dates, warnings, addedServices);
+        Map<String, BitSet> services = ServiceCalendar.readServices(feed, dates, warnings, addedServices);
         readTrips(routes, services, settings);
         Set<String> usedServices = trips.values().stream().map(Trip::serviceId).collect(Collectors.toSet());
-        SimilarIds similarServices = new SimilarIds("trips.txt", usedServices);
+        SimilarIds similarServices = new SimilarIds(
+                "trips.txt",
+                trips.values().stream()
+                        .filter(Trip::hasImportedType)
+                        .map(Trip::serviceId)
+                        .collect(Collectors.toSet()));
         addedServices.keySet().removeAll(usedServices);
         addedServices.values().forEach(row -> similarServices.requireNoSimilarId(row, "service_id"));
         settings.assignedNames().requireKnownTrips(trips.keySet());
@@ -83,7 +86,7 @@ final class TripReader {
         List<Run> runs = new ArrayList<>();
         trips.forEach((tripId, trip) -> {
             if (!trip.days().isEmpty()) {
-                addRuns(tripId, trip, requireNonNull(services.get(trip.serviceId())), runs);
+                addRuns(tripId, trip, runs);
             }
         });
         settings.assignedNames().requireKnownStarts(runs);
@@ -125,8 +128,7 @@ final class TripReader {
         return route.number();
     }
 
-    private void readTrips(
-            Map<String, Route> routes, Map<String, ServiceCalendar.Service> services, ImportSettings settings) {
+    private void readTrips(Map<String, Route> routes, Map<String, BitSet> services, ImportSettings settings) {
         BitSet noDays = new BitSet();
         SimilarIds similarServices = new SimilarIds("the calendar", services.keySet());
         feed.readFile("trips.txt", List.of("route_id", "service_id", "trip_id"), row -> {
@@ -143,9 +145,9 @@ final class TripReader {
             if (hasImportedType) {
                 number = Labels.toLabel(readNumber(row, route, settings.trainColumn()));
                 trainNumbers.add(number.isEmpty() ? Labels.toLabel(tripId) : TrainNumbers.joinGroups(number));
-                ServiceCalendar.Service service = services.get(serviceId);
+                BitSet service = services.get(serviceId);
                 if (service != null) {
-                    days = service.days();
+                    days = service;
                 } else {
                     similarServices.requireNoSimilarId(row, "service_id");
                     warnings.add(
@@ -252,7 +254,7 @@ final class TripReader {
         }
     }
 
-    private void addRuns(String tripId, Trip trip, ServiceCalendar.Service service, List<Run> runs) {
+    private void addRuns(String tripId, Trip trip, List<Run> runs) {
         List<StopTime> stopTimes = sortStopTimes(stopTimesByTrip.getOrDefault(tripId, new ArrayList<>()));
         stopTimesByTrip.remove(tripId);
         if (stopTimes.size() > Limits.MAX_STOPS) {
@@ -285,7 +287,6 @@ final class TripReader {
                     TrainNumbers.toKey(trip.number()),
                     new NumberDigits(trip.number()),
                     trip.days(),
-                    service.runsOnDate(),
                     calls,
                     startTime - firstDeparture,
                     startTimes != null));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The calls that two itineraries have in common: the longest common subsequence of their stations. */
@@ -96,14 +97,39 @@ public final class Alignment {
         return totalLegShiftSeconds > 0;
     }
 
-    /** Returns {@link #getShiftSeconds}, or the mean shift of the legs if that is greater, as it is with long stays. */
-    public long getLegShiftSeconds() {
+    /** Returns the largest difference between their departures from a common call, or {@link #UNRELATED}. */
+    public long getMaxShiftSeconds() {
         return timedPairCount < 2
                 ? UNRELATED
-                : Math.max(getShiftSeconds(), Math.ceilDiv(totalLegShiftSeconds, timedPairCount - 1));
+                : pairs.stream()
+                        .mapToLong(pair -> computeHeadway(pair, Call::departureSeconds))
+                        .filter(shift -> shift != UNRELATED)
+                        .max()
+                        .orElseThrow();
     }
 
-    public boolean hasSameStations() {
+    /** Returns whether both enter or leave a part of a common section at one time. */
+    public boolean hasEqualTimeOnSection() {
+        return isSimultaneous
+                || IntStream.range(1, pairs.size())
+                        .anyMatch(index -> computeHeadway(pairs.get(index - 1), Call::departureSeconds) == 0
+                                || computeHeadway(pairs.get(index), Call::arrivalSeconds) == 0);
+    }
+
+    /** Returns whether the first and last call of the first itinerary are common. */
+    public boolean hasEndsOfFirst() {
+        return hasCommonSection()
+                && pairs.getFirst().firstIndex() == 0
+                && pairs.getLast().firstIndex() == first.calls().size() - 1;
+    }
+
+    public boolean hasEndsOfSecond() {
+        return hasCommonSection()
+                && pairs.getFirst().secondIndex() == 0
+                && pairs.getLast().secondIndex() == second.calls().size() - 1;
+    }
+
+    private boolean hasSameStations() {
         return pairs.size() == first.calls().size()
                 && pairs.size() == second.calls().size();
     }
@@ -168,15 +194,6 @@ public final class Alignment {
     /** As {@link #isCloserThan}, but also true if it holds at one call of a common section, or missing times allow it. */
     public boolean mayBeCloserThan(long seconds) {
         return isCloserThan(seconds) || getMinCallShiftSeconds() < seconds;
-    }
-
-    /** Returns the index in the first itinerary of the second's call {@code secondIndex}, or -1. */
-    public int findFirstIndex(int secondIndex) {
-        return pairs.stream()
-                .filter(pair -> pair.secondIndex() == secondIndex)
-                .mapToInt(Pair::firstIndex)
-                .findFirst()
-                .orElse(-1);
     }
 
     /** Returns the calls of both as one itinerary, in which the first's times prevail, or nothing if routes diverge. */

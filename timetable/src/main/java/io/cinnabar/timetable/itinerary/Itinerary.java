@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,20 @@ public record Itinerary(long originSeconds, List<Call> calls) {
             latestSeconds = Math.max(latestSeconds, Math.max(call.arrivalSeconds(), call.departureSeconds()));
         }
         return false;
+    }
+
+    /** Returns the epoch seconds of all its arrivals and departures. */
+    public LongStream streamSeconds() {
+        return calls.stream()
+                .filter(Call::hasTime)
+                .flatMapToLong(call ->
+                        LongStream.of(originSeconds + call.arrivalSeconds(), originSeconds + call.departureSeconds()));
+    }
+
+    /** Returns the latest of {@code minTime} and its times. */
+    public Instant findLatestTime(Instant minTime) {
+        Instant latestTime = Instant.ofEpochSecond(streamSeconds().max().orElse(0));
+        return latestTime.isAfter(minTime) ? latestTime : minTime;
     }
 
     public boolean hasAllTimes() {

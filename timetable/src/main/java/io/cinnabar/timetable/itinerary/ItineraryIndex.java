@@ -2,13 +2,10 @@ package io.cinnabar.timetable.itinerary;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** Finds items by station and time, so that an import does not compare every train with every other. */
@@ -22,7 +19,6 @@ public final class ItineraryIndex<T> {
     private static final int MAX_DWELL_STEP_COUNT = 1000;
 
     private final List<T> items;
-    private final Function<T, Itinerary> getItinerary;
     /** By code and by name, for each station: sorted entries of an epoch second and {@link #INDEX_BITS} of an item's index. */
     private final Map<String, List<long[]>> entriesByStation = new HashMap<>();
 
@@ -35,7 +31,6 @@ public final class ItineraryIndex<T> {
                     "departure count=%d is above %d; import fewer dates".formatted(items.size(), 1 << INDEX_BITS));
         }
         this.items = items;
-        this.getItinerary = getItinerary;
         Map<Station, LongStream.Builder> builders = new HashMap<>();
         for (int index = 0; index < items.size(); index++) {
             Itinerary itinerary = getItinerary.apply(items.get(index));
@@ -107,31 +102,6 @@ public final class ItineraryIndex<T> {
             previousHit = hit;
         }
         return found;
-    }
-
-    /** Returns {@code start} and the chain of accepted items before and after it, with the shortest stops between. */
-    public List<T> findConsecutive(T start, Predicate<T> isAccepted) {
-        List<T> sections = new ArrayList<>(List.of(start));
-        for (boolean isForward : new boolean[] {true, false}) {
-            Optional<T> next = findAdjacent(start, isForward, isAccepted);
-            while (next.isPresent() && !sections.contains(next.get())) {
-                sections.add(next.get());
-                next = findAdjacent(next.get(), isForward, isAccepted);
-            }
-        }
-        return sections;
-    }
-
-    private Optional<T> findAdjacent(T item, boolean isForward, Predicate<T> isAccepted) {
-        Itinerary section = getItinerary.apply(item);
-        int endIndex = isForward ? section.calls().size() - 1 : 0;
-        return findNear(section.getSection(endIndex, endIndex), Itinerary.MAX_JUNCTION_SECONDS).stream()
-                .filter(other -> isForward
-                        ? section.isContinuedBy(getItinerary.apply(other))
-                        : getItinerary.apply(other).isContinuedBy(section))
-                .filter(isAccepted)
-                .min(Comparator.comparingLong(
-                        other -> Math.abs(getItinerary.apply(other).getStartSeconds() - section.getStartSeconds())));
     }
 
     private List<long[]> findEntries(Station station) {

@@ -50,11 +50,6 @@ public final class StopMapping {
         return newIndexes.getFirst() != REMOVED && newIndexes.getFirst() < newIndexes.getLast();
     }
 
-    /** Returns the larger difference in time at the old first and last call, or {@link Alignment#UNRELATED}. */
-    public long getEndShiftSeconds() {
-        return keepsEnds() ? Math.max(computeShift(0), computeShift(newIndexes.size() - 1)) : Alignment.UNRELATED;
-    }
-
     /** Returns whether any new call is added, reordered or at another time. */
     public boolean gainsSection() {
         int nextIndex = 0;
@@ -67,11 +62,6 @@ public final class StopMapping {
             }
         }
         return nextIndex < after.calls().size() || new Alignment(before, after).hasShiftedLeg();
-    }
-
-    /** Returns whether both have the same calls at the same times. */
-    public boolean isIdentical() {
-        return newIndexes.size() == after.calls().size() && !gainsSection() && getEndShiftSeconds() == 0;
     }
 
     private long computeShift(int oldIndex) {

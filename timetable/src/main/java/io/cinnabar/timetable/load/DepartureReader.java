@@ -20,14 +20,10 @@ import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Timetable;
-import io.cinnabar.timetable.itinerary.Call;
 import io.cinnabar.timetable.itinerary.Itinerary;
-import io.cinnabar.timetable.match.DefinitionPart;
 import io.cinnabar.timetable.match.LoadedDeparture;
-import io.cinnabar.timetable.match.Matching;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,31 +58,35 @@ final class DepartureReader {
         return listDepartures(dates.addMargin(NeighborHashes.MARGIN_DAY_COUNT));
     }
 
-    /** Reads the departures of the compared dates, and those of earlier dates that run at the imported times. */
+    /** Reads the departures of the compared dates and the week before, and earlier ones that run at the imported times. */
     List<LoadedDeparture> readDepartures(Timetable timetable) {
-        DateRange dates = timetable.comparedDates();
+        DateRange dates = new DateRange(
+                timetable.comparedDates().first().minusWeeks(1),
+                timetable.comparedDates().last());
         long startSeconds = timetable.trains().stream()
                 .filter(train -> timetable.settings().dates().contains(train.getDate()))
-                .mapToLong(train -> train.getItinerary().getStartSeconds() - Matching.MAX_SHIFT_SECONDS)
+                .mapToLong(train -> train.getItinerary().getStartSeconds() - PlanExecutor.DEFERRAL_WINDOW_SECONDS)
                 .min()
                 .orElseThrow();
         List<LoadedDeparture> departures = new ArrayList<>();
-        Map<List<Call>, List<Call>> sharedCalls = new HashMap<>();
-        DefinitionPart.Hasher hasher = new DefinitionPart.Hasher();
+        LoadedDeparture.Factory factory =
+                new LoadedDeparture.Factory(timetable.settings().retireAfter());
         Pipeline.run(
                 listDepartures(new DateRange(dates.first().minusDays(Timetable.MAX_RUN_DAY_COUNT), dates.last()))
                         .stream()
                         .filter(summary -> dates.contains(summary.id().getServiceDate())
                                 || getEndSeconds(summary) >= startSeconds),
-                Pipeline.WINDOW,
-                this::readDefinition,
-                (summary, result) -> result.ifPresent(definition -> {
-                    Itinerary itinerary = Itinerary.fromStops(definition.stops());
-                    List<Call> calls = sharedCalls.computeIfAbsent(itinerary.calls(), key -> key);
-                    departures.add(new LoadedDeparture(
-                            summary, definition, new Itinerary(itinerary.originSeconds(), calls), hasher));
-                }));
+                Pipeline.WINDOW / 2,
+                summary -> readDefinition(summary).thenCombine(readRecord(summary.id()), Map::entry),
+                (summary, result) -> result.getKey()
+                        .ifPresent(definition ->
+                                departures.add(factory.createDeparture(summary, definition, result.getValue()))));
         return departures;
+    }
+
+    /** Reads the record of a departure, or those of the feeds if {@code id} is null. */
+    CompletableFuture<byte[]> readRecord(@Nullable DepartureId id) {
+        return submitter.submit(new Query.GetImportRecord(id), null).thenApply(Result::getValue);
     }
 
     private static long getEndSeconds(DepartureSummary summary) {

@@ -38,6 +38,10 @@ public record Difference(
     /** A booking that the new definition cannot keep. */
     public record Conflict(String reference, String reason) {}
 
+    public boolean needsDecision() {
+        return kind == Kind.CONFLICT || kind == Kind.AMBIGUOUS || kind == Kind.MANUAL;
+    }
+
     Difference withChanges(Kind newKind, List<String> newChanges) {
         return new Difference(train, date, newKind, newChanges, bookingCount, retimedBookings, conflicts);
     }

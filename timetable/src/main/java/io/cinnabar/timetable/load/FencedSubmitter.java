@@ -31,16 +31,33 @@ final class FencedSubmitter {
         return importId;
     }
 
-    /** Fails with {@link ConcurrentChangeException} if another import has intervened. */
+    /** Keeps the departure's record. Each method fails with {@link ConcurrentChangeException} if another import has intervened. */
     CompletableFuture<Result<Change>> submitCommand(Command.DepartureCommand command) {
+        return submitCommand(command, new byte[0], false);
+    }
+
+    CompletableFuture<Result<Change>> submitCommand(
+            Command.DepartureCommand command, byte[] record, boolean keepsStatus) {
         return submitter
-                .submit(new Command.FencedImport(importId, expectedFence, command), null)
-                .thenApply(result -> {
-                    if (!result.isAccepted() && result.getRejection().cause() == Rejection.Cause.CONCURRENT_IMPORT) {
-                        throw new ConcurrentChangeException(
-                                "another import has changed departures since this one compared them; repeat the import when the other has ended");
-                    }
-                    return result;
-                });
+                .submit(
+                        new Command.RecordedImport(
+                                new Command.FencedImport(importId, expectedFence, command), record, keepsStatus),
+                        null)
+                .thenApply(FencedSubmitter::requireNoOtherImport);
+    }
+
+    void storeFeedRecords(byte[] records) {
+        requireNoOtherImport(submitter
+                        .submit(new Command.SetFeedRecords(importId, expectedFence, records), null)
+                        .join())
+                .getValue();
+    }
+
+    private static Result<Change> requireNoOtherImport(Result<Change> result) {
+        if (!result.isAccepted() && result.getRejection().cause() == Rejection.Cause.CONCURRENT_IMPORT) {
+            throw new ConcurrentChangeException(
+                    "another import has changed departures since this one compared them; repeat the import when the other has ended");
+        }
+        return result;
     }
 }

@@ -1,7 +1,7 @@
 package io.cinnabar.timetable.load;
 
 import io.cinnabar.timetable.csv.InputException;
-import io.cinnabar.timetable.match.ImportRecord;
+import java.util.Set;
 
 /**
  * The operator's decisions about an import's effect on loaded departures.
@@ -10,8 +10,10 @@ import io.cinnabar.timetable.match.ImportRecord;
  * @param withdrawals for departures that are on sale and no longer in the feed
  * @param manualChanges for what an operator has changed
  * @param skipsConflicts whether the other departures are loaded if some are in conflict or ambiguous
+ * @param acceptedPlans the hashes of printed plans whose questions get their proposed answers
  */
-public record LoadOptions(String feedName, Policy withdrawals, Policy manualChanges, boolean skipsConflicts) {
+public record LoadOptions(
+        String feedName, Policy withdrawals, Policy manualChanges, boolean skipsConflicts, Set<String> acceptedPlans) {
     /** What an import does where the cluster and the feed disagree. */
     public enum Policy {
         /** Loads nothing. A manual change of something that the feed has not changed is no disagreement. */
@@ -21,10 +23,14 @@ public record LoadOptions(String feedName, Policy withdrawals, Policy manualChan
     }
 
     public LoadOptions {
-        if (!ImportRecord.FEED_NAME.matcher(feedName).matches()) {
+        if (!feedName.matches("[A-Za-z0-9._-]{0,48}")) {
             throw new IllegalArgumentException(
                     "feed name=%s must have at most 48 ASCII letters, digits, dots, hyphens and underscores"
                             .formatted(InputException.quote(feedName)));
         }
+    }
+
+    public LoadOptions(String feedName, Policy withdrawals, Policy manualChanges, boolean skipsConflicts) {
+        this(feedName, withdrawals, manualChanges, skipsConflicts, Set.of());
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.timetable.load;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
@@ -16,11 +17,10 @@ import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.ImportPlan.Load;
 import io.cinnabar.timetable.match.FeedScope;
-import io.cinnabar.timetable.match.ImportRecord;
 import io.cinnabar.timetable.match.LoadedDeparture;
-import io.cinnabar.timetable.match.Matching;
 import io.cinnabar.timetable.match.Matching.Match;
 import io.cinnabar.timetable.match.SuspensionMarker;
+import io.cinnabar.timetable.match.TrainHashes;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * interrupted. Each step awaits its results, and a rejection defers the gains that may depend on it.
  */
 final class PlanExecutor {
+    /** A train within this time of an unresolved departure, on its stops, is not loaded. */
+    static final long DEFERRAL_WINDOW_SECONDS = 3 * 3600;
+
     /** Three quarters of the client's default limit. */
     private static final int MAX_IN_FLIGHT_BYTES = 48 << 20;
 
@@ -88,11 +92,9 @@ final class PlanExecutor {
                 plan.withdrawals.stream()
                         .filter(departure -> !departure.getState().removedFromTimetable()
                                 || departure.isReopened()
-                                || !scope.createWithdrawalSource(departure)
-                                        .equals(departure.getState().importSource())),
+                                || SuspensionMarker.find(departure.getState()) != null),
                 Pipeline.WINDOW,
-                departure ->
-                        submitter.submitCommand(createSuspension(departure, scope.createWithdrawalSource(departure))),
+                departure -> submitter.submitCommand(createSuspension(departure, departure.getSource())),
                 (departure, result) -> {
                     if (!result.isAccepted() && result.getRejection().cause() != Rejection.Cause.DEPARTURE_NOT_FOUND) {
                         recordRejection(departure.getId(), result.getRejection());
@@ -174,29 +176,30 @@ final class PlanExecutor {
         List<Load> loads = pendingLoads.stream().filter(isSelected).toList();
         loads.forEach(pendingLoads::remove);
         int maxDefinitionBytes = loads.stream()
-                .mapToInt(load -> estimateMaxBytes(plan.createDefinition(load)))
+                .mapToInt(load -> Limits.MAX_DEPARTURE_RECORD_BYTES + estimateMaxBytes(plan.createDefinition(load)))
                 .max()
                 .orElse(1);
         Pipeline.run(
                 loads.stream(),
                 Math.min(Pipeline.WINDOW, MAX_IN_FLIGHT_BYTES / maxDefinitionBytes),
-                load -> submitter.submitCommand(createCommand(load)),
+                this::submitLoad,
                 this::recordResult);
     }
 
-    private Command.DepartureCommand createCommand(Load load) {
+    private CompletableFuture<Result<Change>> submitLoad(Load load) {
         LoadedDeparture loaded = load.match().loaded();
-        DepartureDefinition definition = plan.createDefinition(load);
-        if (loaded == null || loaded.isRetired()) {
-            return new Command.ImportDeparture(
-                    definition, plan.createSource(load), loaded == null ? null : loaded.getState());
-        }
-        return new Command.ReplaceDeparture(
-                definition,
-                plan.createSource(load),
-                suspendedStates.getOrDefault(loaded, loaded.getState()),
-                load.mayLoseSection() && !loaded.isProtected(),
-                load.newStopIndexes());
+        FieldMerge merge = plan.mergeFields(load.match());
+        DepartureDefinition definition = requireNonNullElse(load.mergedDefinition(), merge.target());
+        String source = merge.record().formatSource();
+        Command.DepartureCommand command = loaded == null || loaded.isRetired()
+                ? new Command.ImportDeparture(definition, source, loaded == null ? null : loaded.getState())
+                : new Command.ReplaceDeparture(
+                        definition,
+                        source,
+                        suspendedStates.getOrDefault(loaded, loaded.getState()),
+                        load.mayLoseSection() && !loaded.isProtected(),
+                        load.newStopIndexes());
+        return submitter.submitCommand(command, merge.record().encode(), false);
     }
 
     /** Removes the pending gains on the dates around each unresolved departure. Their departures keep their sections. */
@@ -214,8 +217,9 @@ final class PlanExecutor {
             Set<LocalDate> adjacentDates = blockers.stream()
                     .flatMap(blocker -> blocker.listAdjacentDates().stream())
                     .collect(Collectors.toSet());
-            Set<Long> tripHashes =
-                    blockers.stream().map(LoadedDeparture::getTripHash).collect(Collectors.toSet());
+            Set<Long> tripHashes = blockers.stream()
+                    .map(blocker -> blocker.getRecord().tripHash())
+                    .collect(Collectors.toSet());
             blockers = new ArrayList<>();
             for (Load load : List.copyOf(pendingLoads)) {
                 LoadedDeparture blocker = findBlocker(load.match(), blockersByDate, index);
@@ -243,7 +247,7 @@ final class PlanExecutor {
         return Stream.concat(
                         match.listDates().stream().map(blockersByDate::get).filter(Objects::nonNull),
                         index
-                                .findAlong(match.train().getItinerary().withTimeBounds(), Matching.MAX_SHIFT_SECONDS)
+                                .findAlong(match.train().getItinerary().withTimeBounds(), DEFERRAL_WINDOW_SECONDS)
                                 .stream())
                 .findFirst()
                 .orElse(null);
@@ -265,7 +269,7 @@ final class PlanExecutor {
             Alignment ownAlignment = new Alignment(itinerary, own.getItinerary());
             // A closer blocker would be within the window of findBlocker at two calls.
             if (ownAlignment.countCommonCalls() == itinerary.calls().size()
-                    && 2 * ownAlignment.getShiftSeconds() <= Matching.MAX_SHIFT_SECONDS) {
+                    && 2 * ownAlignment.getShiftSeconds() <= DEFERRAL_WINDOW_SECONDS) {
                 return null;
             }
             mayTakeSection = blocker -> {
@@ -294,8 +298,8 @@ final class PlanExecutor {
         if (own == null || own.isWithdrawn() || own.isRetired() || match.reusesName()) {
             return null;
         }
-        long tripHash = ImportRecord.hashTripId(match.train().getTripId());
-        return own.getTripHash() != tripHash && blockerTripHashes.contains(tripHash) ? null : own;
+        long tripHash = TrainHashes.hashTripId(match.train().getTripId());
+        return own.getRecord().tripHash() != tripHash && blockerTripHashes.contains(tripHash) ? null : own;
     }
 
     private void recordResult(Load load, Result<Change> result) {

@@ -8,18 +8,18 @@ import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.ImportPlan.Load;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
-import io.cinnabar.timetable.match.DecisionRows;
 import io.cinnabar.timetable.match.FeedScope;
-import io.cinnabar.timetable.match.ImportRecord;
 import io.cinnabar.timetable.match.LoadedDeparture;
 import io.cinnabar.timetable.match.Matching;
-import io.cinnabar.timetable.match.TrainMatcher;
+import io.cinnabar.timetable.match.Question;
+import io.cinnabar.timetable.match.Resolution;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One import into a cluster: {@link #compare} only reads, and {@link #load} then sends what differs. A new import
@@ -32,6 +32,7 @@ public final class TimetableLoader {
     private final LoadOptions options;
     private final List<LoadedDeparture> departures;
     private final FeedScope scope;
+    private final FeedInputs inputs;
     private final Matching matching;
     private final ImportPlan plan;
     private int createdCount;
@@ -41,6 +42,7 @@ public final class TimetableLoader {
      * What an import did, or before {@link #load} what it would do.
      *
      * @param expiredCount departures that are not loaded because their retire time has passed
+     * @param planHash accepts the proposed answers of {@code questions}; null if there are none
      * @param loadWarnings about the import as a whole
      */
     public record Report(
@@ -54,6 +56,8 @@ public final class TimetableLoader {
             int manualCount,
             int keptCount,
             List<Difference> differences,
+            List<Question> questions,
+            @Nullable String planHash,
             List<String> loadWarnings) {
         /** Returns the number of departures that need the operator's action. */
         public int countUnresolved() {
@@ -61,7 +65,11 @@ public final class TimetableLoader {
         }
     }
 
-    private TimetableLoader(OperationSubmitter submitter, Timetable timetable, LoadOptions options) {
+    private TimetableLoader(
+            OperationSubmitter submitter,
+            Timetable timetable,
+            LoadOptions options,
+            Supplier<List<List<Train>>> listCalendarOverlaps) {
         this.submitter = new FencedSubmitter(submitter);
         this.timetable = timetable;
         this.options = options;
@@ -70,10 +78,18 @@ public final class TimetableLoader {
         timetable.requireKnownCompositions(departures.stream()
                 .map(departure -> departure.getId().getTrain())
                 .collect(Collectors.toSet()));
-        scope = new FeedScope(timetable, options.feedName(), options.withdrawals() == Policy.KEEP_CLUSTER);
-        matching = TrainMatcher.match(scope, departures);
-        timetable.requireDistinctNames(matching.listNewTrains());
-        plan = new ImportPlan(reader, scope, options, matching);
+        scope = new FeedScope(
+                timetable,
+                options.feedName(),
+                options.withdrawals() == Policy.KEEP_CLUSTER,
+                options.manualChanges() == Policy.APPLY_FEED);
+        inputs = new FeedInputs(reader, timetable, options.feedName());
+        Resolution resolution =
+                new Resolution(scope, departures, inputs.getRecord(), options.acceptedPlans(), listCalendarOverlaps);
+        matching = resolution.getMatching();
+        timetable.requireDistinctNames(
+                matching.listNewTrains(timetable.settings().dates()));
+        plan = new ImportPlan(reader, timetable, options, resolution);
         createdCount = (int) plan.loads.stream().filter(Load::isCreation).count();
     }
 
@@ -87,8 +103,12 @@ public final class TimetableLoader {
         return SuspensionRollback.reopenDepartures(submitter, timetable.comparedDates());
     }
 
-    public static TimetableLoader compare(OperationSubmitter submitter, Timetable timetable, LoadOptions options) {
-        return new TimetableLoader(submitter, timetable, options);
+    public static TimetableLoader compare(
+            OperationSubmitter submitter,
+            Timetable timetable,
+            LoadOptions options,
+            Supplier<List<List<Train>>> listCalendarOverlaps) {
+        return new TimetableLoader(submitter, timetable, options, listCalendarOverlaps);
     }
 
     /** Returns whether the options decide every difference. */
@@ -104,33 +124,9 @@ public final class TimetableLoader {
                 : plan.withdrawals.stream().filter(LoadedDeparture::isOnSale).count();
     }
 
-    /** Returns the inputs that this import lacks, but that loaded its departures, or else those of the nearest dates. */
-    public Set<ImportRecord.Input> findOmittedInputs() {
-        return OmittedInputs.findInputs(timetable, options, departures, matching, reader)
-                .inputs();
-    }
-
-    /** Names a new trip that makes {@link #findOmittedInputs} report merging rows, and the rows that declare it separate. */
-    public Optional<String> describeOmittedMerge() {
-        return OmittedInputs.findInputs(timetable, options, departures, matching, reader)
-                .suspectedTrain()
-                .map(this::describeSuspectedTrain);
-    }
-
-    /** A row without a date would also decide the trip's identity on loaded dates, where its name may be another train's. */
-    private String describeSuspectedTrain(Train train) {
-        List<String> rows = DecisionRows.formatNewTrainRows(
-                timetable,
-                matching,
-                matching.listNewTrains().stream().filter(train::hasRunOf).toList());
-        return "%s may be a trip that rows merged; give it and the train's other trips one name in --train-names, or if it is a separate train, add the %s `%s`%s"
-                .formatted(
-                        train,
-                        rows.size() == 1 ? "row" : "rows",
-                        String.join("` and `", rows),
-                        getReport().countUnresolved() == 0
-                                ? ""
-                                : ", but only if it is none of the unresolved departures that --diff lists");
+    /** Returns the flags and merging rows that the cluster has stored for the feed, but that this import lacks. */
+    public List<String> findOmittedInputs() {
+        return inputs.listOmittedInputs(matching);
     }
 
     /** A sale or an operator's change since {@link #compare} can still cause a conflict. */
@@ -138,6 +134,7 @@ public final class TimetableLoader {
         if (!plan.loads.isEmpty()) {
             requireNoOtherImport();
         }
+        inputs.storeRecord(submitter, plan.resolution);
         PlanExecutor executor = new PlanExecutor(submitter, reader, scope, plan);
         try {
             executor.executePlan(options.withdrawals() == Policy.APPLY_FEED);
@@ -145,6 +142,7 @@ public final class TimetableLoader {
             createdCount = executor.createdCount;
             expiredCount = executor.expiredCount;
         }
+        RetireTimeUpdater.updateRetireTimes(submitter, reader, timetable, plan, departures);
         if (createdCount > 0) {
             requireNoOtherCreation();
         }
@@ -154,6 +152,17 @@ public final class TimetableLoader {
         long otherFeedCount = matching.unmatched().stream()
                 .filter(departure -> departure.belongsToOtherFeed(options.feedName()) && departure.isOnSale())
                 .count();
+        List<Question> questions = plan.resolution.listQuestions();
+        List<Difference> overlaps = plan.resolution.listOverlapQuestions().stream()
+                .map(question -> new Difference(
+                        question.train(),
+                        question.date(),
+                        Kind.AMBIGUOUS,
+                        question.listMessages(),
+                        0,
+                        List.of(),
+                        List.of()))
+                .toList();
         return new Report(
                 createdCount,
                 countDifferences(Kind.CHANGED),
@@ -161,10 +170,13 @@ public final class TimetableLoader {
                 countDifferences(Kind.CONFLICT),
                 countDifferences(Kind.WITHDRAWN),
                 expiredCount,
-                countDifferences(Kind.AMBIGUOUS),
+                countDifferences(Kind.AMBIGUOUS) + overlaps.size(),
                 countDifferences(Kind.MANUAL),
                 countDifferences(Kind.KEPT),
-                List.copyOf(plan.differences.values()),
+                Stream.concat(overlaps.stream(), plan.differences.values().stream())
+                        .toList(),
+                questions,
+                questions.isEmpty() ? null : Question.computePlanHash(questions),
                 otherFeedCount == 0 || !options.feedName().isEmpty()
                         ? List.of()
                         : List.of(

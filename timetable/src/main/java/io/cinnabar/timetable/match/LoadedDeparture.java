@@ -1,56 +1,70 @@
 package io.cinnabar.timetable.match;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureSummary;
-import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Train;
+import io.cinnabar.timetable.itinerary.Alignment;
+import io.cinnabar.timetable.itinerary.Call;
 import io.cinnabar.timetable.itinerary.Itinerary;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What an import keeps in memory of a departure in the cluster. Compared by identity. */
 public final class LoadedDeparture {
-    /** Precedes the import source of a departure that an operator has declared cancelled. */
-    static final String CANCELLED_PREFIX = "cancelled ";
+    /** Creates the departures of one import, which share their equal calls and stations. */
+    public static final class Factory {
+        private final @Nullable Duration retireAfter;
+        private final Field.Hasher hasher = new Field.Hasher();
+        private final Map<List<Call>, List<Call>> sharedCalls = new HashMap<>();
+        private final Map<Set<Integer>, Set<Integer>> sharedStations = new HashMap<>();
+
+        public Factory(@Nullable Duration retireAfter) {
+            this.retireAfter = retireAfter;
+        }
+
+        public LoadedDeparture createDeparture(
+                DepartureSummary summary, DepartureDefinition definition, byte[] storedRecord) {
+            return new LoadedDeparture(summary, definition, storedRecord, this);
+        }
+    }
 
     private final DepartureSummary summary;
     private final Itinerary itinerary;
-    private final List<Integer> partHashes;
-    private final @Nullable ImportRecord record;
-    private final Set<ImportRecord.Input> inputs;
-    private final List<String> numbers = new ArrayList<>(1);
-    private final List<String> numberKeys;
+    private final @Nullable Instant retireTime;
+    private final boolean hasCloseTime;
+    private final DepartureRecord record;
+    private final long storedRecordHash;
 
-    /** {@code itinerary} is that of {@code definition}; the caller shares its calls between departures. */
-    public LoadedDeparture(
-            DepartureSummary summary,
-            DepartureDefinition definition,
-            Itinerary itinerary,
-            DefinitionPart.Hasher hasher) {
+    /** Whether an import has stored a record of either version. */
+    private final boolean hasRecord;
+
+    private LoadedDeparture(
+            DepartureSummary summary, DepartureDefinition definition, byte[] storedRecord, Factory factory) {
         this.summary = summary;
-        this.itinerary = itinerary;
-        partHashes = hasher.computeHashes(definition);
-        record = ImportRecord.parse(getSource());
-        inputs = record != null ? record.inputs() : inferInputs(definition);
-        if (record == null) {
-            // The name is a number or a trip id, which may have a suffix.
-            String name = getId().getTrain();
-            for (int end = name.length(); end > 0; end = name.lastIndexOf('-', end - 1)) {
-                numbers.add(name.substring(0, end));
-            }
-        } else if (!record.number().isEmpty()) {
-            numbers.add(record.number());
-        }
-        numberKeys = numbers.stream().map(TrainNumbers::toKey).toList();
+        Itinerary stops = Itinerary.fromStops(definition.stops());
+        itinerary =
+                new Itinerary(stops.originSeconds(), factory.sharedCalls.computeIfAbsent(stops.calls(), key -> key));
+        retireTime = definition.retireTime();
+        hasCloseTime = definition.salesCloseTime() != null;
+        hasRecord = storedRecord.length > 0 || V1Record.parse(summary.state()) != null;
+        storedRecordHash = Hashing.komihash5_0().hashBytesToLong(storedRecord);
+        DepartureRecord stored = storedRecord.length > 0
+                ? DepartureRecord.decode(storedRecord)
+                : DepartureRecord.convert(summary.state(), definition, factory.retireAfter, factory.hasher);
+        record = stored.observeDefinition(definition, itinerary, factory.hasher)
+                .shareValues(factory.sharedCalls, factory.sharedStations);
     }
 
     public DepartureSummary getSummary() {
@@ -81,24 +95,9 @@ public final class LoadedDeparture {
         return getState().status() == DepartureState.Status.WITHDRAWN;
     }
 
-    boolean isCancelled() {
-        return getState().status() != DepartureState.Status.OPEN
-                && getState().importSource().startsWith(CANCELLED_PREFIX);
-    }
-
-    /** Returns whether the cluster has ended its sales by time, and it has arrived by this machine's clock too. */
-    boolean hasArrived() {
-        Instant arrivalTime = summary.arrivalTime();
-        return getState().status() == DepartureState.Status.OPEN
-                && !isOnSale()
-                && arrivalTime != null
-                && arrivalTime.isBefore(Instant.now());
-    }
-
-    /** Returns its import source without a cancellation or a suspension. */
+    /** Returns its import source without a suspension. */
     public String getSource() {
-        String source = SuspensionMarker.removeFrom(getState().importSource());
-        return source.startsWith(CANCELLED_PREFIX) ? source.substring(CANCELLED_PREFIX.length()) : source;
+        return SuspensionMarker.removeFrom(getState().importSource());
     }
 
     /** Returns the state that it has after an import has closed its sales in order to replace it. */
@@ -123,28 +122,36 @@ public final class LoadedDeparture {
     }
 
     public String getFeedName() {
-        return record == null ? "" : record.feedName();
+        return record.feedName();
     }
 
     public Itinerary getItinerary() {
         return itinerary;
     }
 
-    public List<Integer> getPartHashes() {
-        return partHashes;
+    public @Nullable Instant getRetireTime() {
+        return retireTime;
     }
 
-    public @Nullable ImportRecord getRecord() {
+    public boolean hasCloseTime() {
+        return hasCloseTime;
+    }
+
+    public boolean hasRecord() {
+        return hasRecord;
+    }
+
+    public boolean hasStoredRecord(DepartureRecord other) {
+        return storedRecordHash == Hashing.komihash5_0().hashBytesToLong(other.encode());
+    }
+
+    /** Returns its record, with what an operator has changed since the last import. */
+    public DepartureRecord getRecord() {
         return record;
     }
 
-    /** Returns the optional inputs of the import that loaded it, as far as they are known. */
-    public Set<ImportRecord.Input> getInputs() {
-        return inputs;
-    }
-
     public boolean isCreatedByOperator() {
-        return record == null && getState().origin() == DepartureState.Origin.OPERATOR;
+        return !hasRecord && getState().origin() == DepartureState.Origin.OPERATOR;
     }
 
     /** Returns whether an operator has opened its sales after an import withdrew it. */
@@ -166,11 +173,6 @@ public final class LoadedDeparture {
         return hasBookings() || !listManualChanges().isEmpty();
     }
 
-    /** Returns whether it is protected by something that an operator can undo. */
-    boolean hasRevocableProtection() {
-        return hasBookings() || (isProtected() && !isRetired());
-    }
-
     /** Returns what an operator has done to it, in words for a message. */
     public List<String> listManualChanges() {
         List<String> changes = new ArrayList<>(0);
@@ -183,7 +185,8 @@ public final class LoadedDeparture {
         if (getState().delayMinutes() > 0) {
             changes.add("a delay");
         }
-        if (isCreatedByOperator() || (record != null && !record.partHashes().equals(partHashes))) {
+        if (isCreatedByOperator()
+                || (hasRecord && record.owners().values().stream().anyMatch(Ownership::isManual))) {
             changes.add("its own definition");
         }
         if (isReopened()) {
@@ -195,71 +198,79 @@ public final class LoadedDeparture {
         return changes;
     }
 
-    @SuppressWarnings("EnumOrdinal") // The hashes are listed by ordinal.
     public boolean hasManualStops() {
-        int index = DefinitionPart.STOPS.ordinal();
-        return isCreatedByOperator()
-                || (record != null && !record.partHashes().get(index).equals(partHashes.get(index)));
+        return record.getOwnership(Field.STOPS).isManual();
     }
 
-    @SuppressWarnings("EnumOrdinal")
-    public boolean hasManualSchedule() {
-        int index = DefinitionPart.SCHEDULE.ordinal();
-        return isCreatedByOperator()
-                || (record != null && !record.partHashes().get(index).equals(partHashes.get(index)));
+    boolean isEditedByOperator() {
+        return hasManualStops() || isRetired() || getState().status() == DepartureState.Status.CLOSED;
     }
 
-    /** Returns whether the last import gave it the stops of {@code itinerary}, whatever an operator has changed since. */
-    boolean wasImportedWith(Itinerary itinerary) {
-        return record != null
-                && record.getPartHash(DefinitionPart.STOPS) == DefinitionPart.hashStops(itinerary.toStops());
+    boolean isInLastEdition() {
+        return hasRecord && (!getState().removedFromTimetable() || SuspensionMarker.find(getState()) != null);
     }
 
-    /** Returns whether {@code train} has its number, or its trip id if either has no number. */
-    boolean hasIdentifierOf(Train train) {
-        return (numberKeys.isEmpty() || train.getNumberKey().isEmpty())
-                ? getTripHash() == ImportRecord.hashTripId(train.getTripId())
-                : numberKeys.contains(train.getNumberKey());
+    boolean hasKeyOf(Train train) {
+        return record.keys().contains(TrainHashes.hashKey(train));
     }
 
-    boolean mayHaveNumberOf(Train train) {
-        return numbers.stream().anyMatch(train::mayHaveNumber);
+    boolean hasTripIdOf(Train train) {
+        return record.tripHash() == TrainHashes.hashTripId(train.getTripId());
     }
 
-    /** Returns the keys of the numbers that it may have had in the feed; none if it had no number. */
-    List<String> getNumberKeys() {
-        return numberKeys;
+    /** Release 0.1 did not normalize the numbers in its names, as a row does. */
+    List<String> listNames() {
+        String name = getId().getTrain();
+        return hasRecord ? List.of(name) : List.of(name, TrainNumbers.toKey(name));
     }
 
-    /** Returns whether it has a number that is evidently different from that of {@code train}. */
-    boolean hasOtherNumber(Train train) {
-        return !numbers.isEmpty()
-                && numbers.stream().map(NumberDigits::new).allMatch(train.getDigits()::isEvidentlyDifferent);
+    boolean hasNameOf(Train train) {
+        return listNames().contains(train.getName());
     }
 
-    List<String> listTrainNumbers() {
-        return numbers.stream()
-                .flatMap(number -> new NumberDigits(number).listTrainNumbers().stream())
-                .distinct()
-                .toList();
+    /** Returns whether a row gives {@code train} a name other than its own, and other than at the last import. */
+    boolean isContradictedByRowOf(Train train) {
+        return train.getAssignedName() != null
+                && !hasNameOf(train)
+                && !train.getName().equals(record.assignedName());
     }
 
-    boolean sharesWholeNumber(Train train) {
-        return numbers.stream().map(NumberDigits::new).anyMatch(train.getDigits()::sharesWholeNumber);
+    boolean hasRecordedCallsOf(Train train) {
+        return TrainHashes.hashCalls(record.calls())
+                == TrainHashes.hashCalls(DepartureRecord.hashStations(train.getItinerary()));
     }
 
-    public long getTripHash() {
-        return record != null ? record.tripHash() : ImportRecord.hashTripId(getId().getTrain());
+    /** Aligns the calls that the last import recorded, as the first itinerary, with those of {@code train}. */
+    Alignment alignRecordedCalls(Train train) {
+        return new Alignment(record.calls(), DepartureRecord.hashStations(train.getItinerary()));
     }
 
-    private Set<ImportRecord.Input> inferInputs(DepartureDefinition definition) {
-        Set<ImportRecord.Input> inferred = EnumSet.noneOf(ImportRecord.Input.class);
-        if (!isCreatedByOperator() && definition.salesCloseTime() != null) {
-            inferred.add(ImportRecord.Input.CLOSE_BEFORE);
-        }
-        if (!isCreatedByOperator() && definition.retireTime() != null) {
-            inferred.add(ImportRecord.Input.RETIRE_AFTER);
-        }
-        return inferred;
+    /** Returns whether {@code train} has its date or an adjacent one, or is under way at the same time. */
+    boolean isNear(Train train) {
+        return Math.abs(train.getDate().toEpochDay() - getId().getServiceDate().toEpochDay()) <= 1
+                || (train.getItinerary().getStartSeconds()
+                                <= record.latestStopTime().getEpochSecond()
+                        && itinerary.originSeconds() <= train.getItinerary().getEndSeconds());
+    }
+
+    /** Orders candidates for a message: those with a common section precede the others, each by their distance in time. */
+    long estimateDistance(Train train) {
+        long shiftSeconds = record.hasHadStationOf(train.getItinerary())
+                ? new Alignment(itinerary, train.getItinerary()).getMaxShiftSeconds()
+                : Alignment.UNRELATED;
+        return shiftSeconds < Alignment.UNRELATED
+                ? shiftSeconds
+                : shiftSeconds
+                        + Math.abs(
+                                itinerary.originSeconds() - train.getItinerary().getStartSeconds());
+    }
+
+    @Override
+    public String toString() {
+        return "departure %s (%s%s)"
+                .formatted(
+                        getId(),
+                        itinerary,
+                        getFeedName().isEmpty() ? "" : ", imported with --feed-name " + getFeedName());
     }
 }

@@ -203,7 +203,7 @@ class GtfsImportTests {
         DepartureDefinition definition = read(feed.writeDirectory(directory), MONDAY, MONDAY, Duration.ofHours(1))
                 .listDepartures()
                 .getFirst();
-        assertThat(definition.retireTime()).isEqualTo("2026-02-16T15:30:00Z");
+        assertThat(definition.retireTime()).isEqualTo("2026-02-16T16:30:00Z");
     }
 
     @Test

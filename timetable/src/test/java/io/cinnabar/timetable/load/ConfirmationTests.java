@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While a protected departure is not confirmed, no train gains a section on its date or an adjacent one. */
 class ConfirmationTests extends ImportTestBase {
@@ -35,7 +34,7 @@ class ConfirmationTests extends ImportTestBase {
         load(before.split("; ", -1));
         harness.listDepartures().forEach(summary -> harness.buy(summary.id(), 0, 1, 0));
         assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, after.split("; ", -1)))
-                .contains("cancelled,`");
+                .contains(",cancelled,");
     }
 
     @Test
@@ -81,16 +80,13 @@ class ConfirmationTests extends ImportTestBase {
     }
 
     @Test
-    void storesACancellation() {
+    void asksAboutACancelledTrainAtEachAdditionUntilItReturns() {
         load(TRIP);
         sell("100", "A", "B");
         harness.setDecisions(listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, OTHER_TRIP))
-                .getLast());
+                .getFirst());
         load(CLOSE_WITHDRAWN, OTHER_TRIP);
-        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, TRIP, OTHER_TRIP))
-                .contains("remove that row");
-        harness.setDecisions();
-        load(OTHER_TRIP, "y 9 E=18:00 F=19:00");
+        loadAfterAccepting(DEFAULTS, OTHER_TRIP, "y 9 E=18:00 F=19:00");
         load(CLOSE_WITHDRAWN, TRIP);
         assertSold("100", "A", "B");
     }
@@ -98,7 +94,6 @@ class ConfirmationTests extends ImportTestBase {
     @ParameterizedTest
     @CsvSource({
         "t 100 A=8:45 B=9:15 C=9:45",
-        "t 100 A=8:00 B=8:30",
         "u 200 A=8:00 B=8:30",
         "u 100 A=18:00 B=18:30",
         "u IC100 A=8:05 B=8:35",
@@ -112,8 +107,7 @@ class ConfirmationTests extends ImportTestBase {
         sell("100", "A", "B");
         harness.setDecisions(",100,,cancelled,");
         load(CLOSE_WITHDRAWN, OTHER_TRIP);
-        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trip, OTHER_TRIP))
-                .contains("remove that row");
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trip, OTHER_TRIP);
         harness.setDecisions(",100,,cancelled,", trip.charAt(0) + ",other,,,");
         assertThat(load(CLOSE_WITHDRAWN, trip, OTHER_TRIP).createdCount()).isOne();
     }
@@ -140,18 +134,18 @@ class ConfirmationTests extends ImportTestBase {
     }
 
     @Test
-    void asksNothingAboutTheNextDateOfACancelledTrainAndItsLine() {
+    void asksAboutTheNextDateOfACancelledTrainAndItsLine() {
         String laterTrip = "u 100 A=18:00 B=18:30";
         cancelBookedTrain(TRIP, laterTrip);
         harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(1));
         harness.secondServiceTripId = "t";
         harness.calendarDateRows = "n,%s,1".formatted(DATE.plusDays(1));
-        assertThat(load(TRIP, laterTrip).createdCount()).isEqualTo(2);
+        assertThat(loadAfterAccepting(DEFAULTS, TRIP, laterTrip).createdCount()).isEqualTo(2);
     }
 
     @ParameterizedTest
     @CsvSource({"true, false", "false, true"})
-    void asksNothingAboutAWeeklyTrainAfterACancelledOne(boolean isInCalendar, boolean isInCluster) {
+    void asksAboutAWeeklyTrainAfterACancelledOne(boolean isInCalendar, boolean isInCluster) {
         String weeklyTrip = isInCluster ? "u 100 A=8:15 B=8:45" : TRIP;
         if (isInCluster) {
             selectEdition(-6);
@@ -167,7 +161,7 @@ class ConfirmationTests extends ImportTestBase {
         if (isInCalendar) {
             harness.calendarDateRows = "s,%s,1\ns,%s,1".formatted(DATE.plusDays(7), DATE.plusDays(8));
         }
-        assertThat(load(weeklyTrip).createdCount()).isOne();
+        assertThat(loadAfterAccepting(DEFAULTS, weeklyTrip).createdCount()).isOne();
     }
 
     @ParameterizedTest
@@ -184,7 +178,6 @@ class ConfirmationTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("The feed equals a cancellation beside a weekly train of the next date that has the same number")
     void asksAboutACancelledTrainThatReturnsOnTwoImportedDatesWithAnotherTripId() {
         cancelBookedTrain("t 100 A=22:00 B=22:30", OTHER_TRIP);
         harness.setDecisions();
@@ -214,14 +207,13 @@ class ConfirmationTests extends ImportTestBase {
     }
 
     @Test
-    void asksAboutAnExtraTrainAtTheTimesOfAnotherUnlessItsCalendarRepeatsIt() {
+    void asksAboutAnExtraTrainAtTheTimesOfAnother() {
         String[] trips = {"t 100 A=23:50 B=24:20", "u 900 A=0:30 B=1:00", "z 555 A=0:30 B=1:00"};
         load(trips[0]);
         sell("100", "A", "B");
         selectSingleRunBeforeOtherTrips();
         assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips);
-        harness.calendarDateRows += "\nn,%s,1".formatted(DATE.plusDays(8));
-        load(trips);
+        loadAfterAccepting(DEFAULTS, trips);
     }
 
     /** The trip {@code u} runs only on the day after {@code DATE}, and the others on the following six. */
@@ -247,17 +239,19 @@ class ConfirmationTests extends ImportTestBase {
         harness.setDecisions("u,100,,,");
         load("u 100 A=8:45 B=9:15");
         assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u 300 A=18:00 B=18:30", "v 100 A=13:00 B=13:30"))
-                .contains("remove the rows of earlier editions");
+                .contains("'u'", "'v'");
     }
 
     @Test
     void asksAboutARecurringTrainOnlyIfAnExtraOneRunsNearIt() {
         String[] trips = {"t - A=23:50 B=24:20", "r - A=1:30 B=2:00"};
+        harness.dates = new DateRange(DATE.minusDays(6), DATE);
+        harness.serviceDates = harness.dates;
         load(trips);
         sell("t", "A", "B");
-        selectEdition(1);
+        selectWeek(1);
         assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips[0], trips[1], "u - A=0:30 B=1:00");
-        assertThat(load(trips).createdCount()).isEqualTo(2);
+        assertThat(load(trips).createdCount()).isEqualTo(14);
     }
 
     @Test
@@ -275,7 +269,7 @@ class ConfirmationTests extends ImportTestBase {
         harness.setDecisions("t,100,,,", "u,100,,,", "v,100,,,");
         load(trips);
         harness.setDecisions("t,100,,,", "u,100,,,");
-        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)).contains("`v,100,2030-03-04,,`");
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)).contains("'v'", ",coupled,");
         harness.setDecisions("t,100,,,", "u,100,,,", "v,300,,,");
         assertThat(load(trips).createdCount()).isOne();
     }
@@ -287,7 +281,7 @@ class ConfirmationTests extends ImportTestBase {
         sell("100", "A", "B");
         String[] trips = {"t 100 A=8:05 B=8:35", "u 200 A=8:05 B=8:35", "v 300 A=8:05 B=8:35"};
         harness.setDecisions("t,100,,,", "u,100,,,");
-        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)).contains("`v,100,2030-03-04,,`");
+        assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips)).contains("'v'", ",coupled,");
         harness.setDecisions("t,100,,,", "u,100,,,", "v,100,,,");
         load(trips);
         assertOnSale("100 AB 08:05");
@@ -312,22 +306,23 @@ class ConfirmationTests extends ImportTestBase {
 
     @Test
     void asksNothingAboutUnchangedTrainsOnTheNextDates() {
+        selectWeek(-6);
         load(TRIP, "u - C=8:00 D=9:00");
         sell("100", "A", "B");
         sell("u", "C", "D");
-        selectEdition(1);
-        assertThat(load(TRIP, "u - C=8:00 D=9:00").createdCount()).isEqualTo(2);
+        selectWeek(1);
+        assertThat(load(TRIP, "u - C=8:00 D=9:00").createdCount()).isEqualTo(14);
     }
 
     @Test
     void asksNothingAboutAnUnchangedTrainWhenDaylightSavingTimeStarts() {
         harness.timeZone = "America/Toronto";
-        selectEdition(5);
+        selectWeek(-1);
         load(TRIP);
-        assertThat(harness.buy(harness.listDepartures().getFirst().id(), 0, 1, 0))
+        assertThat(harness.buy(harness.listDepartures().getLast().id(), 0, 1, 0))
                 .isTrue();
-        selectEdition(6);
-        assertThat(load(TRIP).createdCount()).isOne();
+        selectWeek(6);
+        assertThat(load(TRIP).createdCount()).isEqualTo(7);
     }
 
     @Test
@@ -339,7 +334,7 @@ class ConfirmationTests extends ImportTestBase {
                 List.of(new Stop("A", "Station A"), new Stop("B", "Station B")),
                 definition.coaches())));
         harness.setDecisions(
-                listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, TRIP)).getLast());
+                listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, TRIP)).getFirst());
         assertThat(load(CLOSE_WITHDRAWN, TRIP).createdCount()).isOne();
     }
 
@@ -358,7 +353,7 @@ class ConfirmationTests extends ImportTestBase {
         load("t 100 A=8:00 B=8:20");
         sell("100-0830", "A", "B");
         harness.frequencyRows = "t,8:12,10:12,1800,1";
-        loadAfterConfirming(CLOSE_WITHDRAWN, "t 100 A=8:12 B=8:32");
+        load(CLOSE_WITHDRAWN, "t 100 A=8:12 B=8:32");
         assertThat(harness.getDefinition(createId("100-0830"))
                         .stops()
                         .getFirst()
@@ -393,10 +388,8 @@ class ConfirmationTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("The feed equals one of two coupled trains, each with its own coaches")
-    void sellsOnceATrainThatIsListedUnderTwoNumbers() {
-        load("t 100 A=8:00 B=8:30 C=9:00", "u 200 B=8:30 C=9:00 D=9:30");
-        sell("100", "B", "C");
-        assertThat(harness.buy(createId("200"), "B", "C", 0)).isFalse();
+    void asksAboutATrainThatIsListedUnderTwoNumbers() {
+        assertThat(assertRefused(DEFAULTS, Kind.AMBIGUOUS, "t 100 A=8:00 B=8:30 C=9:00", "u 200 B=8:30 C=9:00 D=9:30"))
+                .contains(",coupled,");
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.timetable.load;
 
 import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
+import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,7 +33,7 @@ class ContradictoryEvidenceTests extends ImportTestBase {
         load(createTrips(before));
         sell("41", "A", "C");
         assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, createTrips(after)))
-                .contains("41: ", "'" + tripId + "'", "`%s,41,2030-03-04,,`".formatted(tripId), "--train-names");
+                .contains("41: ", "'" + tripId + "'", "`%s,41,2030-03-04,,".formatted(tripId), "--train-names");
         harness.trainNames = "trip_id,train\n%s,41".formatted(tripId);
         load(CLOSE_WITHDRAWN, createTrips(after));
         assertThat(harness.getDefinition(createId("41")).stops().getFirst().departureTime())
@@ -97,7 +98,7 @@ class ContradictoryEvidenceTests extends ImportTestBase {
         String[] trips = createTrips("b/-/08:05");
         assertRefused(createFeedOptions("south"), Kind.AMBIGUOUS, trips);
         harness.trainNames = "trip_id,train\nb,other";
-        load(createFeedOptions("south"), trips);
+        loadAfterAccepting(createFeedOptions("south"), trips);
         harness.setDecisions(",*,,separate,");
         sell("a", "A", "C");
         load(createFeedOptions("south"), createTrips("b/-/08:06"));
@@ -119,7 +120,7 @@ class ContradictoryEvidenceTests extends ImportTestBase {
         load("a 41 A=8:00 B=9:00 C=10:00", "b 43 A=8:02 B=9:02 D=10:00");
         sell("41", "A", "C");
         sell("43", "A", "D");
-        load("b 41 A=8:10 B=9:10 C=10:10", "a 43 A=8:12 B=9:12 D=10:10");
+        loadAfterAccepting(DEFAULTS, "b 41 A=8:10 B=9:10 C=10:10", "a 43 A=8:12 B=9:12 D=10:10");
         assertOnSale("41 ABC 08:10", "43 ABD 08:12");
     }
 
@@ -181,7 +182,8 @@ class ContradictoryEvidenceTests extends ImportTestBase {
 
     @Test
     void loadsTripsThatAreNoDuplicates() {
-        TimetableLoader.Report report = load(
+        TimetableLoader.Report report = loadAfterAccepting(
+                DEFAULTS,
                 "a 412 A=8:00 B=9:00 C=10:00",
                 "b 1412 A=8:00 B=9:00 C=10:00",
                 "c - B=9:30 C=10:30",

@@ -1,6 +1,7 @@
 package io.cinnabar.timetable.load;
 
 import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
+import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -100,8 +101,8 @@ class DecoratedNumberTests extends ImportTestBase {
         "Ocean, Canadian, 4"
     })
     void loadsDifferentTrainsAndTheirNextEdition(String first, String second, int minute) {
-        assertThat(load(FULL_TRIP.formatted(first), SECTION.formatted(second, minute))
-                        .createdCount())
+        String[] trips = {FULL_TRIP.formatted(first), SECTION.formatted(second, minute)};
+        assertThat((minute == 0 ? loadAfterAccepting(DEFAULTS, trips) : load(trips)).createdCount())
                 .isEqualTo(2);
         harness.listDepartures()
                 .forEach(departure ->

@@ -1,6 +1,7 @@
 package io.cinnabar.timetable.load;
 
 import static io.cinnabar.timetable.load.ImportHarness.DATE;
+import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.protocol.inventory.Coach;
@@ -22,7 +23,7 @@ class FormerNumberTests extends ImportTestBase {
 
     @Test
     void ignoresTheRowsOfANumberThatAnotherTrainHasTaken() {
-        load(RENUMBERED_TRIP, NIGHT_TRIP);
+        loadAfterAccepting(DEFAULTS, RENUMBERED_TRIP, NIGHT_TRIP);
         assertThat(listCoachLabels("100")).containsExactly("1");
         assertThat(listCoachLabels("100-2100")).containsExactly("1", "2");
     }

@@ -111,14 +111,22 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     }
 
     TimetableLoader compare(LoadOptions options, String... trips) {
-        return TimetableLoader.compare(this, readTimetable(trips), options);
+        return compare(readTimetable(trips), options);
+    }
+
+    private TimetableLoader compare(Timetable timetable, LoadOptions options) {
+        return TimetableLoader.compare(this, timetable, options, () -> {
+            try (Feed feed = Feed.open(directory, UTF_8)) {
+                return GtfsImport.listCalendarOverlaps(feed, timetable.settings());
+            }
+        });
     }
 
     /** Loads the trips if the options decide every difference, as the command does. */
     TimetableLoader importTrips(LoadOptions options, String... trips) {
         Timetable timetable = readTimetable(trips);
         TimetableLoader.reopenSuspendedDepartures(this, timetable);
-        TimetableLoader loader = TimetableLoader.compare(this, timetable, options);
+        TimetableLoader loader = compare(timetable, options);
         if (loader.canLoad()) {
             loader.load();
         }
@@ -155,7 +163,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
 
     /** Replaces the rows of {@code --train-names}, which have the columns of an import's message. */
     void setDecisions(String... rows) {
-        trainNames = "trip_id,train,date,status,start_time\n" + String.join("\n", rows);
+        trainNames = "trip_id,train,date,status,start_time,question_id\n" + String.join("\n", rows);
     }
 
     List<DepartureSummary> listDepartures() {

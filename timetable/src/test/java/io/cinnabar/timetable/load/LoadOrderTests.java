@@ -2,6 +2,7 @@ package io.cinnabar.timetable.load;
 
 import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
 import static io.cinnabar.timetable.load.ImportHarness.DATE;
+import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -25,7 +26,7 @@ class LoadOrderTests extends ImportTestBase {
     private static final String THROUGH_TRIP = "t 100 A=8:00 B=8:30 C=9:00";
     private static final String[] SPLIT_TRIPS = {"u 200 B=8:30 C=9:00", "t 100 A=8:00 B=8:30"};
     private static final String[] UNNUMBERED_TRIPS = {"t - A=8:00 B=9:00", "x - E=8:00 F=9:00"};
-    private static final String[] RETIMED_TRIPS = {"u - A=8:05 B=9:05", "y - E=8:05 F=9:05"};
+    private static final String[] RETIMED_TRIPS = {"t - A=8:45 B=9:45", "x - E=8:45 F=9:45"};
 
     @Test
     void keepsARenumberedDepartureThatGetsItsFirstBookingDuringTheImport() {
@@ -79,7 +80,7 @@ class LoadOrderTests extends ImportTestBase {
         selectEdition(2);
         load("v 102 A=5:00 B=6:00");
         selectEdition(1);
-        load("t 100 A=22:00 B=23:00");
+        loadAfterAccepting(DEFAULTS, "t 100 A=22:00 B=23:00");
         selectEdition(0);
         load("x 7 E=8:00 F=9:00 G=10:00");
         sell("7", "E", "G");
@@ -164,7 +165,7 @@ class LoadOrderTests extends ImportTestBase {
         interruptImport(3, RETIMED_TRIPS);
         harness.blockSeat(createId("x"), 1);
         harness.importTrips(SKIP_CONFLICTS, RETIMED_TRIPS);
-        assertOnSale("t AB 08:05");
+        assertOnSale("t AB 08:45");
     }
 
     @Test

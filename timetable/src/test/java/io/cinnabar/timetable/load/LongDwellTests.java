@@ -1,8 +1,11 @@
 package io.cinnabar.timetable.load;
 
+import static io.cinnabar.timetable.load.ImportHarness.DATE;
+import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
 import java.util.stream.Stream;
@@ -35,6 +38,7 @@ class LongDwellTests extends ImportTestBase {
     @Test
     void refusesAnEditionThatMovesToTheOtherListingAtOneCall() {
         load(FIRST_FEED, "t 473 A=7:00 B=8:30 C=9:00");
+        harness.setDecisions(",*,,separate,");
         load(OTHER_FEED, "u EN~473 B=9:30 C=10:35 D=12:00");
         assertRefused(OTHER_FEED, Kind.AMBIGUOUS, "u EN~473 B=8:30 C=9:35 D=11:00");
     }
@@ -42,7 +46,10 @@ class LongDwellTests extends ImportTestBase {
     @ParameterizedTest
     @CsvSource({"412, 414", "RE1~4012, RE1~4014"})
     void loadsDifferentNumbersThatLeaveTogether(String first, String second) {
-        assertThat(load("t " + first + " A=8:00 B=8:30 C=9:00", "u " + second + " B=8:30 C=9:35 D=10:30")
+        assertThat(loadAfterAccepting(
+                                DEFAULTS,
+                                "t " + first + " A=8:00 B=8:30 C=9:00",
+                                "u " + second + " B=8:30 C=9:35 D=10:30")
                         .createdCount())
                 .isEqualTo(2);
     }
@@ -53,7 +60,7 @@ class LongDwellTests extends ImportTestBase {
             "s1 S1 A=8:00 B=9:00", "s2 S1 A=8:20 B=9:20", "s3 S1 A=8:40 B=9:40",
             "r1 RE1 A=8:00 B=8:45", "r2 RE1 A=8:30 B=9:15", "r3 RE1 A=9:00 B=9:45"
         };
-        assertThat(load(trips).createdCount()).isEqualTo(6);
+        assertThat(loadAfterAccepting(DEFAULTS, trips).createdCount()).isEqualTo(6);
         assertThat(load(trips).createdCount()).isZero();
     }
 
@@ -104,7 +111,7 @@ class LongDwellTests extends ImportTestBase {
     @Test
     void loadsSuccessiveRunsOfATrainThatTakesTwoDays() {
         for (int dayCount = 0; dayCount < 2; dayCount++) {
-            selectEdition(dayCount);
+            harness.dates = new DateRange(DATE.plusDays(dayCount), DATE.plusDays(dayCount));
             assertThat(load("t" + dayCount + " EN~412 A=8:00 B=30:00 C=52:00").createdCount())
                     .isEqualTo(1);
         }

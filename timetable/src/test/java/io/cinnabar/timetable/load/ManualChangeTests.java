@@ -1,6 +1,7 @@
 package io.cinnabar.timetable.load;
 
 import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
+import static io.cinnabar.timetable.load.ImportHarness.DATE;
 import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,14 +12,13 @@ import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
-import io.cinnabar.timetable.match.ImportRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManualChangeTests extends ImportTestBase {
     private static final String TRAIN = "t1 412 A=8:00 B=9:00";
@@ -53,17 +53,17 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
-    void leavesClosedAndRetiredDeparturesOffSaleUnderNewTripIds() {
+    void leavesClosedAndRetiredDeparturesOffSale() {
         load("t1 - A=8:00 B=9:00", "t2 - A=12:00 B=13:00");
         harness.execute(new Command.SetSalesOpen(createId("t1"), false));
         harness.execute(new Command.SetSalesOpen(createId("t2"), false));
         assertThat(harness.execute(new Command.RetireDeparture(createId("t2"))).isAccepted())
                 .isTrue();
-        String[] trips = {"u1 - A=8:00 B=9:00", "u2 - A=12:05 B=13:05"};
+        String[] trips = {"u1 - A=8:00 B=9:00", "t2 - A=12:05 B=13:05"};
         assertThat(describe(load(trips), Kind.KEPT))
                 .contains("t1: closed by an operator", "t2: retired by an operator");
         assertOnSale();
-        loadAfterConfirming(OVERWRITE, trips);
+        loadAfterAccepting(OVERWRITE, trips);
         assertOnSale("t2 AB 12:05");
     }
 
@@ -102,11 +102,10 @@ class ManualChangeTests extends ImportTestBase {
         harness.compositions = "train,coach,layout\n*,1,standard";
         load(TRAIN);
         harness.layouts = null;
-        assertThat(harness.compare(DEFAULTS, TRAIN).findOmittedInputs()).containsExactly(ImportRecord.Input.LAYOUTS);
+        assertThat(harness.compare(DEFAULTS, TRAIN).findOmittedInputs()).containsExactly("--layouts");
         harness.compositions = null;
         harness.dates = new DateRange(ImportHarness.DATE.plusDays(1), ImportHarness.DATE.plusDays(7));
-        assertThat(harness.compare(DEFAULTS, TRAIN).findOmittedInputs())
-                .containsExactly(ImportRecord.Input.LAYOUTS, ImportRecord.Input.COMPOSITIONS);
+        assertThat(harness.compare(DEFAULTS, TRAIN).findOmittedInputs()).containsExactly("--compositions", "--layouts");
     }
 
     @Test
@@ -125,12 +124,13 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"A=8:00 C=10:00, 07:30, 15:00", "A=8:00 B=9:00, 07:30, 14:00", "A=8:20 B=9:20 C=10:20, 08:50, 15:20"})
+    @CsvSource({"A=8:00 C=10:00, 07:30, 15:00", "A=8:00 B=9:00, 07:30, 15:00", "A=8:20 B=9:20 C=10:20, 08:50, 15:20"})
     void appliesChangedScheduleFlagsToManualStops(String manualCalls, String closeTime, String retireTime) {
         harness.retireAfter = Duration.ofHours(1);
         load(WHOLE_TRIP);
         setStops("412", manualCalls);
-        assertThat(load(WHOLE_TRIP).changedCount()).isZero();
+        load(WHOLE_TRIP);
+assertRepeatSendsNothing(DEFAULTS, WHOLE_TRIP);
         harness.closeBefore = Duration.ofMinutes(30);
         harness.retireAfter = Duration.ofHours(5);
         load(WHOLE_TRIP);
@@ -138,7 +138,7 @@ class ManualChangeTests extends ImportTestBase {
         assertThat(load(WHOLE_TRIP).changedCount()).isZero();
         setStops("412", "A=8:00 B=9:00 C=10:00");
         load(WHOLE_TRIP);
-        assertSchedule("08:30", "15:00");
+        assertSchedule("08:30", retireTime);
     }
 
     @Test
@@ -149,14 +149,14 @@ class ManualChangeTests extends ImportTestBase {
         load(WHOLE_TRIP);
         setStops("412", "A=7:55 B=9:00 C=10:00");
         load(KEEP, retimedTrip);
-        assertSchedule("08:30", "11:00");
+        assertSchedule("08:30", "11:10");
         harness.retireAfter = Duration.ofHours(5);
         load(retimedTrip);
-        assertSchedule("08:30", "15:00");
+        assertSchedule("08:30", "15:10");
     }
 
     @Test
-    void asksIfAFlagChangesTheScheduleOfManualStopsWithoutAnArrivalTime() {
+    void derivesTheRetireTimeOfAnUntimedLastStopFromTheFeed() {
         load(WHOLE_TRIP);
         DepartureDefinition definition = harness.getDefinition(createId("412"));
         List<Stop> stops = definition.stops();
@@ -164,14 +164,11 @@ class ManualChangeTests extends ImportTestBase {
         harness.execute(new Command.LoadDeparture(new DepartureDefinition(
                 definition.id(), List.of(stops.get(0), stops.get(1), untimedStop), definition.coaches())));
         harness.retireAfter = Duration.ofHours(1);
-        assertThat(assertRefused(DEFAULTS, Kind.MANUAL, WHOLE_TRIP)).contains("replace the schedule");
-        load(KEEP, WHOLE_TRIP);
         load(WHOLE_TRIP);
-        assertThat(harness.getDefinition(createId("412")).retireTime()).isNull();
+        assertThat(harness.getDefinition(createId("412")).retireTime()).hasToString("2030-03-04T11:00:00Z");
     }
 
     @Test
-    @ExpectedToFail("The flags are not stored, and the new flags yield the recorded schedule from the feed's stops")
     void appliesAFlagWhoseChangeEqualsTheShiftOfManualStops() {
         harness.retireAfter = Duration.ofMinutes(45);
         load(WHOLE_TRIP);
@@ -198,14 +195,15 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
-    void refusesToKeepAnEarlierImportedRetireTimeForAnUntimedLastStop() {
+    void appliesARaisedFlagDespiteAnUntimedLastStop() {
         harness.closeBefore = Duration.ofMinutes(30);
         harness.retireAfter = Duration.ofHours(1);
         load(WHOLE_TRIP);
         insertUntimedStop(3);
         load(WHOLE_TRIP);
         harness.retireAfter = Duration.ofHours(5);
-        assertThat(assertRefused(KEEP, Kind.MANUAL, WHOLE_TRIP)).contains("retire_time");
+        load(KEEP, WHOLE_TRIP);
+        assertSchedule("09:30", "15:00");
         setStops("412", "A=8:00 B=9:00 C=10:00 D=10:30");
         load(WHOLE_TRIP);
         assertSchedule("09:30", "15:30");
@@ -219,10 +217,11 @@ class ManualChangeTests extends ImportTestBase {
         harness.retireAfter = Duration.ofHours(5);
         load(WHOLE_TRIP);
         insertUntimedStop(2);
-        assertThat(load(WHOLE_TRIP).changedCount()).isZero();
-        assertSchedule("07:30", "14:00");
+        load(WHOLE_TRIP);
+        assertSchedule("08:30", "15:00");
         harness.retireAfter = Duration.ofHours(6);
-        assertRefused(KEEP, Kind.MANUAL, WHOLE_TRIP);
+        load(WHOLE_TRIP);
+        assertSchedule("08:30", "16:00");
     }
 
     @Test
@@ -234,7 +233,7 @@ class ManualChangeTests extends ImportTestBase {
                 new DepartureDefinition(definition.id(), definition.stops().subList(0, 2), definition.coaches())));
         assertThat(load(WHOLE_TRIP).keptCount()).isOne();
         harness.retireAfter = Duration.ofHours(5);
-        assertThat(assertRefused(DEFAULTS, Kind.MANUAL, WHOLE_TRIP)).contains("replace the schedule");
+        assertThat(assertRefused(DEFAULTS, Kind.MANUAL, WHOLE_TRIP)).contains("replace the retire_time");
         load(KEEP, WHOLE_TRIP);
         load(WHOLE_TRIP);
         assertThat(harness.getDefinition(createId("412")).retireTime()).isNull();
@@ -246,14 +245,8 @@ class ManualChangeTests extends ImportTestBase {
         String[] trips = {TRAIN, "u %s B=9:00 C=10:00".formatted(number), "v 300 C=10:10 D=11:00"};
         load(WHOLE_TRIP);
         setStops("412", manualCalls);
-        assertThat(load(trips[0], trips[1]).createdCount()).isZero();
-        String separateRow =
-                listRows(assertRefused(DEFAULTS, Kind.AMBIGUOUS, trips)).getLast();
-        assertThat(separateRow).startsWith("v,300,");
-        harness.setDecisions(separateRow);
-        load(trips);
-        harness.setDecisions();
-        load(trips);
+        decideSection(true, trips[0], trips[1]);
+        assertThat(loadAfterAccepting(KEEP, trips).createdCount()).isOne();
         assertOnSale("412 " + expectedStops, "300 CD 10:10");
     }
 
@@ -267,11 +260,10 @@ class ManualChangeTests extends ImportTestBase {
         };
         load("t1 412 A=8:00 D=8:30 B=9:00 C=10:00");
         setStops("412", "A=8:00 D=8:30 B=9:00");
-        List<String> rows = listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips));
-        harness.setDecisions(isSection ? String.join("\n", rows.subList(0, rows.size() - 1)) : rows.getLast());
-        assertThat(load(KEEP, trips).createdCount()).isEqualTo(isSection ? 0 : 1);
-        assertThat(load(trips).createdCount()).isZero();
-        assertThat(harness.getDefinition(createId("412")).stops()).hasSize(3);
+        if (hasThreeTrips) {
+            harness.setDecisions("t1,412", "t2,412");
+        }
+        decideSection(isSection, trips);
     }
 
     @Test
@@ -280,16 +272,6 @@ class ManualChangeTests extends ImportTestBase {
         setStops("412", "B=9:00 C=10:00");
         harness.importTrips(DEFAULTS, TRAIN, "u 200 B=9:00 C=10:00");
         assertOnSale("412 BC 09:00");
-    }
-
-    @Test
-    void keepsBothDeparturesOfATripWhoseJunctionStopWasRemoved() {
-        String trip = "t1 412 A=8:00 B=9:00 C=10:00 D=11:00";
-        load(TRAIN, "u 412 B=9:00 C=10:00 D=11:00");
-        load(trip);
-        setStops("412-B", "C=10:00 D=11:00");
-        load(trip);
-        assertOnSale("412-A AB 08:00", "412-B CD 10:00");
     }
 
     @ParameterizedTest
@@ -309,9 +291,7 @@ class ManualChangeTests extends ImportTestBase {
         if (isListedLater) {
             load(KEEP, trips[0]);
         }
-        List<String> rows = listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips));
-        harness.setDecisions(namingRow, isSection ? rows.get(1) : rows.getLast());
-        assertThat(load(KEEP, trips).createdCount()).isEqualTo(isSection ? 0 : 1);
+        decideSection(isSection, trips);
         assertSold("412", "C", "D");
     }
 
@@ -323,14 +303,14 @@ class ManualChangeTests extends ImportTestBase {
         load(trips[0] + " D=26:00");
         harness.secondServiceTripId = "u";
         harness.calendarDateRows = "n,%s,1".formatted(ImportHarness.DATE);
-        load(trips[0] + " D=26:00", trips[1]);
+        loadAfterAccepting(DEFAULTS, trips[0] + " D=26:00", trips[1]);
         setStops("412", "A=22:00 B=23:00 D=26:00");
         sell("412", "A", "D");
         harness.calendarDateRows += "\nn,%s,1".formatted(ImportHarness.DATE.plusDays(1));
         harness.dates = new DateRange(ImportHarness.DATE, ImportHarness.DATE.plusDays(1));
         harness.setDecisions(namingRow);
         List<String> rows = listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips));
-        harness.setDecisions(namingRow, isSection ? rows.get(1) : rows.getLast());
+        harness.setDecisions(namingRow, isSection ? "u,412@2030-03-04,2030-03-05" : rows.getFirst());
         assertThat(load(KEEP, trips).createdCount()).isEqualTo(isSection ? 1 : 2);
         assertThat(load(trips).createdCount()).isZero();
         assertSold("412", "A", "D");
@@ -353,11 +333,7 @@ class ManualChangeTests extends ImportTestBase {
         sell("412", "A", "F");
         harness.setDecisions(namingRow);
         load(KEEP, trips[0]);
-        harness.setDecisions(
-                namingRow, listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips)).getLast());
-        assertThat(load(trips).createdCount()).isOne();
-        harness.setDecisions(namingRow);
-        assertThat(load(trips).createdCount()).isZero();
+        assertThat(loadAfterAccepting(KEEP, trips).createdCount()).isOne();
     }
 
     @Test
@@ -382,15 +358,18 @@ class ManualChangeTests extends ImportTestBase {
     @Test
     void acceptsAnUnnumberedConnectionOfAnUnchangedTrainOnTheNextDate() {
         String[] trips = {"t - A=22:00 B=23:00 C=23:55", "u - C=0:10 D=1:00"};
+        harness.serviceDates = harness.serviceDates.addMargin(2);
+        harness.dates = new DateRange(DATE.minusDays(6), DATE);
         load(trips);
-        setStops("t", "A=22:00 C=23:55");
+        harness.dates = new DateRange(DATE, DATE);
+setStops("t", "A=22:00 C=23:55");
         harness.dates = new DateRange(ImportHarness.DATE.plusDays(1), ImportHarness.DATE.plusDays(7));
         assertThat(load(trips).createdCount()).isEqualTo(14);
     }
 
     @ParameterizedTest
     @CsvSource({"true", "false"})
-    void keepsTheScheduleIfTheFeedsTimesAndFlagsAreUnchanged(boolean hasEqualEdition) {
+    void keepsTheRetireTimeIfTheFeedsTimesAndFlagsAreUnchanged(boolean hasEqualEdition) {
         harness.closeBefore = Duration.ofMinutes(30);
         harness.retireAfter = Duration.ofHours(1);
         if (hasEqualEdition) {
@@ -403,12 +382,11 @@ class ManualChangeTests extends ImportTestBase {
         setStops("412", "A=8:00 B=9:00");
         load(WHOLE_TRIP);
         load(WHOLE_TRIP);
-        assertSchedule("08:30", "11:00");
+        assertSchedule("07:30", "11:00");
     }
 
     @Test
-    @ExpectedToFail("The flags are not stored, so a schedule from former manual stops looks like one from other flags")
-    void keepsARecomputedScheduleAfterAnotherManualChangeOfStops() {
+    void keepsTheRetireTimeAfterAnotherManualChangeOfStops() {
         harness.closeBefore = Duration.ofMinutes(30);
         load(WHOLE_TRIP);
         setStops("412", "A=8:00 B=9:00 C=10:30");
@@ -416,11 +394,11 @@ class ManualChangeTests extends ImportTestBase {
         load(WHOLE_TRIP);
         setStops("412", "A=8:00 B=9:00");
         load(WHOLE_TRIP);
-        assertSchedule("08:30", "11:30");
+        assertSchedule("07:30", "11:30");
     }
 
     @Test
-    void refusesToKeepAnEarlierRetireTimeIfTheFeedAddsTheUntimedLastStop() {
+    void postponesTheRetireTimeIfTheFeedAddsTheUntimedLastStop() {
         String extendedTrip = TRAIN + " D=19:00";
         harness.closeBefore = Duration.ofMinutes(30);
         harness.retireAfter = Duration.ofHours(1);
@@ -428,10 +406,7 @@ class ManualChangeTests extends ImportTestBase {
         insertUntimedStop(2);
         sell("412", "A", "D");
         harness.setDecisions(NAMING_ROW);
-        assertThat(assertRefused(KEEP, Kind.MANUAL, extendedTrip)).contains("precedes the feed's");
-        harness.execute(new Command.LoadDeparture(
-                harness.readTimetable(extendedTrip).listDepartures().getFirst()));
-        load(extendedTrip);
+        load(KEEP, extendedTrip);
         assertSchedule("08:30", "20:00");
     }
 
@@ -448,15 +423,10 @@ class ManualChangeTests extends ImportTestBase {
         insertUntimedStop(stopIndex);
         assertThat(harness.buy(createId("412"), 0, 2, 0)).isTrue();
         harness.setDecisions(NAMING_ROW);
-        List<String> rows = listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips));
-        harness.setDecisions(NAMING_ROW, rows.getLast());
-        assertThat(load(KEEP, trips).createdCount()).isOne();
-        assertThat(load(trips).createdCount()).isZero();
+        assertThat(loadAfterAccepting(KEEP, trips).createdCount()).isOne();
     }
 
     @Test
-    @ExpectedToFail(
-            "A record has only a hash of the imported stops, so a trip of removed stops counts as another train")
     void asksAboutATripThatHasOnlyRemovedStopsOfAKeptSection() {
         load("t1 412 A=8:00 B=9:00 C=10:00 D=11:00 E=12:00");
         setStops("412", "A=8:00 B=9:00 E=12:00");
@@ -472,11 +442,7 @@ class ManualChangeTests extends ImportTestBase {
         load(WHOLE_TRIP);
         setStops("412", "A=8:00 B=9:00");
         load(KEEP, trips[0]);
-        List<String> rows = listRows(assertRefused(DEFAULTS, Kind.AMBIGUOUS, trips));
-        harness.setDecisions(isSection ? rows.get(0) + "\n" + rows.get(1) : rows.getLast());
-        assertThat(load(KEEP, trips).createdCount()).isEqualTo(isSection ? 0 : 1);
-        assertThat(load(trips).createdCount()).isZero();
-        assertThat(harness.getDefinition(createId("412")).stops()).hasSize(2);
+        decideSection(isSection, trips);
     }
 
     @Test
@@ -491,16 +457,15 @@ class ManualChangeTests extends ImportTestBase {
 
     @Test
     void refusesToKeepARetireTimeBeforeTheFirstStop() {
-        assertKeptRetireTimeIsRefused("t1 412 A=18:00 B=19:00 D= E=20:00");
+        assertRetireTimeIsPostponed("t1 412 A=18:00 B=19:00 D= E=20:00");
     }
 
     @Test
-    @ExpectedToFail("Neither the feed nor the kept stops have a time after the retire time")
     void refusesToKeepARetireTimeThatMayPrecedeAnUntimedCallOfTheFeed() {
-        assertKeptRetireTimeIsRefused("t1 412 A=9:55 B=10:55 D= E=20:00");
+        assertRetireTimeIsPostponed("t1 412 A=9:55 B=10:55 D= E=20:00");
     }
 
-    private void assertKeptRetireTimeIsRefused(String postponedTrip) {
+    private void assertRetireTimeIsPostponed(String postponedTrip) {
         harness.retireAfter = Duration.ofHours(1);
         load("t1 412 A=8:00 B=9:00 D= E=10:00");
         setStops("412", "A=8:00 B=9:00");
@@ -508,7 +473,8 @@ class ManualChangeTests extends ImportTestBase {
         sell("412", "A", "D");
         harness.setDecisions(NAMING_ROW);
         load(KEEP, "t1 412 A=8:00 B=9:00 D= E=9:55");
-        assertThat(harness.importTrips(KEEP, postponedTrip).canLoad()).isFalse();
+        load(KEEP, postponedTrip);
+        assertThat(harness.getDefinition(createId("412")).retireTime()).hasToString("2030-03-04T21:00:00Z");
     }
 
     @Test
@@ -524,7 +490,6 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("The rows of the two trips are printed as alternatives, and a trip without a row is a new train")
     void keepsARetiredTrainOffSaleAfterThePrintedRowOfItsFirstTrip() {
         load("t - A=8:00 B=9:00 C=10:00");
         harness.execute(new Command.SetSalesOpen(createId("t"), false));
@@ -532,7 +497,7 @@ class ManualChangeTests extends ImportTestBase {
                 .isTrue();
         String[] trips = {"t 100 A=8:00 B=9:00", "u 101 B=9:00 C=10:00"};
         harness.setDecisions(
-                listRows(assertRefused(DEFAULTS, Kind.AMBIGUOUS, trips)).getFirst());
+                listRows(assertRefused(DEFAULTS, Kind.AMBIGUOUS, trips)).get(1));
         harness.importTrips(DEFAULTS, trips);
         assertOnSale();
     }
@@ -546,7 +511,6 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("The first edition equals the manual stops, so the cluster no longer records a manual change")
     void keepsARemovedSectionOffSaleAfterAnEditionWithoutIt() {
         load(WHOLE_TRIP);
         setStops("412", "A=8:00 B=9:00");
@@ -561,12 +525,7 @@ class ManualChangeTests extends ImportTestBase {
         String[] trips = {TRAIN, "u 200 B=9:00 C=10:00"};
         load(WHOLE_TRIP);
         setStops("412", manualCalls);
-        List<Stop> expectedStops = harness.getDefinition(createId("412")).stops();
-        List<String> rows = listRows(assertRefused(DEFAULTS, Kind.AMBIGUOUS, trips));
-        harness.setDecisions(isSection ? String.join("\n", rows.subList(0, rows.size() - 1)) : rows.getLast());
-        assertThat(load(KEEP, trips).createdCount()).isEqualTo(isSection ? 0 : 1);
-        assertThat(load(trips).createdCount()).isZero();
-        assertThat(harness.getDefinition(createId("412")).stops()).isEqualTo(expectedStops);
+        decideSection(isSection, trips);
     }
 
     @Test
@@ -574,7 +533,7 @@ class ManualChangeTests extends ImportTestBase {
         String[] trips = {TRAIN, "u 200 B=9:00 C=10:00"};
         load(WHOLE_TRIP);
         setStops("412", "A=8:00 B=9:00");
-        load(OVERWRITE, trips);
+        loadAfterAccepting(OVERWRITE, trips);
         assertOnSale("412 AB 08:00", "200 BC 09:00");
         sell("200", "B", "C");
         assertThat(load(OVERWRITE, trips).changedCount()).isZero();
@@ -601,10 +560,7 @@ class ManualChangeTests extends ImportTestBase {
         setStops("412", "A=8:00 C=10:00 D=11:00");
         sell("412", "C", "D");
         harness.setDecisions(namingRow);
-        List<String> rows = listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips));
-        harness.setDecisions(namingRow, rows.getLast());
-        assertThat(load(KEEP, trips).createdCount()).isOne();
-        assertThat(load(trips).createdCount()).isZero();
+        assertThat(loadAfterAccepting(KEEP, trips).createdCount()).isOne();
         assertSold("412", "C", "D");
     }
 
@@ -613,12 +569,15 @@ class ManualChangeTests extends ImportTestBase {
     void asksOnlyAboutAnUnknownConnectionOfManualStops(boolean isKnown) {
         String nightTrip = "t1 412 A=22:00 B=23:00 C=30:00";
         String[] trips = {"t1 412 A=22:00 B=23:01 C=30:00", "w 300 C=6:10 F=9:00"};
+        harness.serviceDates = harness.serviceDates.addMargin(2);
+        harness.dates = new DateRange(DATE.minusDays(6), DATE);
         load(isKnown ? new String[] {nightTrip, trips[1]} : new String[] {nightTrip});
-        setStops("412", "A=22:00 C=30:00");
+        harness.dates = new DateRange(DATE, DATE);
+setStops("412", "A=22:00 C=30:00");
         harness.dates = new DateRange(ImportHarness.DATE.plusDays(1), ImportHarness.DATE.plusDays(7));
         if (!isKnown) {
             harness.setDecisions(
-                    listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips)).getLast());
+                    listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips)).getFirst());
         }
         assertThat(load(trips).createdCount()).isEqualTo(14);
     }
@@ -633,22 +592,21 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @Test
-    @ExpectedToFail("Neither the flags nor the former manual times are stored, so the flags may have changed")
     void keepsAManualScheduleThatReplacedOneFromManualTimes() {
         replaceRecomputedSchedule("A=8:00 B=9:10");
         load(WHOLE_TRIP);
     }
 
     @Test
-    void acceptsANextDayVariantThatCallsAtAManualStop() {
-        load(loadBeforeNextDayVariant("A=8:00 B=9:00 C=10:00 D=11:00"));
+    void asksOnceAboutANextDayVariantThatCallsAtAManualStop() {
+        loadAfterAccepting(DEFAULTS, loadBeforeNextDayVariant("A=8:00 B=9:00 C=10:00 D=11:00"));
     }
 
     @Test
     void needsOneRowForANextDayVariantThatCallsAtAManualStop() {
         String[] trips = loadBeforeNextDayVariant("B=9:00 C=10:00 D=11:00");
         harness.setDecisions(
-                listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips)).getLast());
+                listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips)).getFirst());
         assertThat(load(trips).createdCount()).isOne();
     }
 
@@ -680,6 +638,21 @@ class ManualChangeTests extends ImportTestBase {
         DepartureDefinition definition = harness.getDefinition(createId("412"));
         harness.execute(new Command.LoadDeparture(
                 new DepartureDefinition(definition.id(), definition.stops(), definition.coaches())));
+    }
+
+    /** Expects a question, and then merges the trips or declares the last one another train. */
+    private void decideSection(boolean isSection, String... trips) {
+        List<Stop> expectedStops = harness.getDefinition(createId("412")).stops();
+        assertRefused(KEEP, Kind.AMBIGUOUS, trips);
+        if (isSection) {
+            harness.setDecisions(Stream.of(trips)
+                    .map(trip -> trip.split(" ", -1)[0] + ",412")
+                    .toArray(String[]::new));
+        }
+        assertThat((isSection ? load(KEEP, trips) : loadAfterAccepting(KEEP, trips)).createdCount())
+                .isEqualTo(isSection ? 0 : 1);
+        assertThat(harness.getDefinition(createId("412")).stops()).isEqualTo(expectedStops);
+        assertRepeatSendsNothing(DEFAULTS, trips);
     }
 
     private void setStops(String train, String calls) {
@@ -724,5 +697,14 @@ class ManualChangeTests extends ImportTestBase {
                 .getFirst()
                 .seatLabels()
                 .size();
+    }
+
+    @Test
+    void asksBeforeAJoinedTripRestoresARemovedJunctionStop() {
+        load(TRAIN, "u 412 B=9:00 C=10:00 D=11:00");
+        setStops("412-B", "C=10:00 D=11:00");
+        sell("412-A", "A", "B");
+
+        assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "t1 412 A=8:00 B=9:00 C=10:00 D=11:00");
     }
 }

@@ -11,7 +11,6 @@ import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.load.DisruptiveEditions.PhysicalCall;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
-import io.cinnabar.timetable.match.ImportRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -140,7 +139,7 @@ class RandomDisruptionTests extends ImportTestBase {
             harness.compositions = null;
             try {
                 assertThat(harness.compare(CLOSE_WITHDRAWN, trips).findOmittedInputs())
-                        .contains(ImportRecord.Input.LAYOUTS);
+                        .contains("--layouts");
             } finally {
                 harness.layouts = layouts;
                 harness.compositions = compositions;
@@ -151,13 +150,16 @@ class RandomDisruptionTests extends ImportTestBase {
     /** Chooses a printed row that is true, if there is one. */
     private void answerQuestion(Difference difference, Map<String, String> rows) {
         for (String row : listRows(String.join(" ", difference.changes()))) {
+            if (row.contains(",coupled,") || row.contains(",ignore,")) {
+                continue;
+            }
             int trainIndex = PhysicalCall.decode(harness.getDefinition(createId(difference.train()))
                             .stops()
                             .getFirst())
                     .trainIndex();
             String tripId = row.substring(0, row.indexOf(','));
             if (tripId.isEmpty() ? editions.isCancelled(trainIndex) : editions.getTrainIndex(tripId) == trainIndex) {
-                rows.putIfAbsent(tripId.isEmpty() ? row : tripId, row);
+                rows.put(row.substring(row.lastIndexOf(',')), row);
                 return;
             }
         }

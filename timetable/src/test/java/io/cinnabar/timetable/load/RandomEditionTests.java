@@ -3,14 +3,13 @@ package io.cinnabar.timetable.load;
 import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
 import static io.cinnabar.timetable.load.ImportHarness.DATE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Stop;
-import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.RandomEditions.PhysicalTrain;
+import io.cinnabar.timetable.match.Question;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -22,9 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -36,7 +35,6 @@ class RandomEditionTests extends ImportTestBase {
     private static final int EDITION_COUNT = 10;
     private static final int DAY_COUNT = 3;
     private static final int DAY_MINUTES = 24 * 60;
-    private static final Pattern TRIP_ID = Pattern.compile("trip_id='([^']+)'");
 
     /** A leg of a physical train on the day on which its slot is {@code day} days after the first date. */
     private record Leg(PhysicalTrain train, int day, int index) {}
@@ -45,6 +43,7 @@ class RandomEditionTests extends ImportTestBase {
 
     private final Set<SoldSeat> soldSeats = new HashSet<>();
     private final Map<DepartureId, Leg> firstLegsOfBookedDepartures = new HashMap<>();
+    private final Map<DepartureId, Leg> firstLegsOfDepartures = new HashMap<>();
     private RandomEditions editions;
 
     static IntStream listSeeds() {
@@ -61,17 +60,9 @@ class RandomEditionTests extends ImportTestBase {
             String[] trips = editions.createEdition();
             importAndResolve(trips);
             checkDeparturesOnSale();
-            // Only the rows that tell two trips of one number apart are needed again.
-            String rows = harness.trainNames;
-            harness.setDecisions();
-            if (catchThrowable(() -> harness.readTimetable(trips)) instanceof InputException) {
-                harness.trainNames = rows;
-            }
-            TimetableLoader.Report repeat =
-                    harness.compare(CLOSE_WITHDRAWN, trips).getReport();
-            assertThat(repeat.createdCount() + repeat.changedCount() + repeat.countUnresolved())
-                    .as("effects of a repeated import: %s", repeat)
-                    .isZero();
+            // No answer is needed again.
+harness.trainNames = harness.trainNames.replaceAll(".*,q\\p{XDigit}{16}", "");
+assertRepeatSendsNothing(CLOSE_WITHDRAWN, trips);
             sellSeats(random);
         }
         assertThat(soldSeats).isNotEmpty();
@@ -79,70 +70,80 @@ class RandomEditionTests extends ImportTestBase {
 
     /** An answer can raise a question about another train, but never the same one again. */
     private void importAndResolve(String[] trips) {
-        Set<String> rows = new LinkedHashSet<>();
+        Set<String> rows = new LinkedHashSet<>(listMergingRows());
         while (true) {
             harness.setDecisions(rows.toArray(String[]::new));
-            int rowCount = rows.size();
-            String message;
-            try {
-                TimetableLoader loader = harness.importTrips(CLOSE_WITHDRAWN, trips);
-                if (loader.canLoad()) {
-                    return;
-                }
-                message = describe(loader.getReport(), Difference.Kind.AMBIGUOUS);
-                loader.getReport().differences().stream()
-                        .filter(difference -> difference.kind() == Difference.Kind.AMBIGUOUS
-                                || difference.kind() == Difference.Kind.CONFLICT)
-                        .forEach(difference ->
-                                decideDeparture(new DepartureId(difference.train(), difference.date()), rows));
-            } catch (InputException e) {
-                message = e.getMessage();
+            TimetableLoader loader = harness.importTrips(CLOSE_WITHDRAWN, trips);
+            if (loader.canLoad()) {
+                return;
             }
-            TRIP_ID.matcher(message)
-                    .results()
-                    .forEach(result -> nameTrain(editions.trainsByTripId.get(result.group(1)), rows));
-            // A printed row for a new train is true if it has the name that the physical train has got.
-            listRows(message).stream()
-                    .filter(row -> row.endsWith(",new,") && rows.contains(row.replace(",new,", ",,")))
-                    .forEach(rows::add);
-            assertThat(rows).as("new answers to %s", message).hasSizeGreaterThan(rowCount);
+            int rowCount = rows.size();
+            loader.getReport()
+                    .questions()
+                    .forEach(question ->
+                            rows.addAll(chooseAnswer(question).lines().toList()));
+            assertThat(rows).as("new answers to %s", loader.getReport()).hasSizeGreaterThan(rowCount);
         }
     }
 
-    private void decideDeparture(DepartureId id, Set<String> rows) {
-        Leg leg = firstLegsOfBookedDepartures.get(id);
-        if (leg != null && leg.train().isRunning) {
-            nameTrain(leg.train(), rows);
-        } else if (leg != null) {
-            rows.add(",%s,%s,cancelled,".formatted(id.getTrain(), id.getServiceDate()));
-        }
-    }
-
-    private void nameTrain(PhysicalTrain train, Set<String> rows) {
-        editions.trainsByTripId.forEach((tripId, other) -> {
-            for (int day = -2; other == train && day <= DAY_COUNT; day++) {
-                rows.add("%s,%s,%s,,".formatted(tripId, chooseName(train, day), getServiceDate(train, day)));
+    /** An import does not join consecutive trips, so the operator gives them the name of the train's departure. */
+    private List<String> listMergingRows() {
+        List<String> rows = new ArrayList<>();
+        editions.trainsByTripId.forEach((tripId, train) -> {
+            for (int day = -2; train.isSplit && day <= DAY_COUNT; day++) {
+                rows.add(formatNamingRow(tripId, train, day));
             }
         });
+        return rows;
     }
 
-    private String chooseName(PhysicalTrain train, int day) {
-        return firstLegsOfBookedDepartures.entrySet().stream()
+    private String chooseAnswer(Question question) {
+        DepartureId id = new DepartureId(question.train(), question.date());
+        Leg leg = firstLegsOfDepartures.get(id);
+        return question.answers().stream()
+                .filter(row -> {
+                    String[] cells = row.split(",", -1);
+                    return editions.trainsByTripId.get(cells[0]) == leg.train()
+                            && cells[2].equals(
+                                    getServiceDate(leg.train(), leg.day()).toString());
+                })
+                .findFirst()
+                .orElseGet(() -> {
+                    if (leg.train().isRunning) {
+                        // A row without a question_id names a train that is not printed.
+                        return editions.trainsByTripId.entrySet().stream()
+                                .filter(entry -> entry.getValue() == leg.train())
+                                .map(entry -> formatNamingRow(entry.getKey(), leg.train(), leg.day()))
+                                .collect(Collectors.joining("\n"));
+                    }
+                    return question.answers().stream()
+                            .filter(row -> row.startsWith(","))
+                            .findFirst()
+                            .orElseThrow();
+                });
+    }
+
+    private String formatNamingRow(String tripId, PhysicalTrain train, int day) {
+        String name = Stream.of(firstLegsOfBookedDepartures, firstLegsOfDepartures)
+                .flatMap(legs -> legs.entrySet().stream())
                 .filter(entry ->
                         entry.getValue().train() == train && entry.getValue().day() == day)
-                .map(entry -> entry.getKey().getTrain())
-                .min(String::compareTo)
+                .map(entry -> entry.getKey().toString())
+                .findFirst()
                 .orElse("train%d-day%d".formatted(train.index, day));
+        return "%s,%s,%s".formatted(tripId, name, getServiceDate(train, day));
     }
 
     private void checkDeparturesOnSale() {
         List<Leg> legsOnSale = new ArrayList<>();
+        firstLegsOfDepartures.keySet().retainAll(firstLegsOfBookedDepartures.keySet());
         for (DepartureSummary summary : harness.listDepartures()) {
             if (summary.salesOpen()) {
                 List<Leg> legs = listLegs(summary.id());
                 Leg booked = firstLegsOfBookedDepartures.getOrDefault(summary.id(), legs.getFirst());
                 assertThat(legs).as("legs of booked departure %s", summary.id()).contains(booked);
                 legsOnSale.addAll(legs);
+                firstLegsOfDepartures.put(summary.id(), legs.getFirst());
             }
         }
         assertThat(legsOnSale).doesNotHaveDuplicates().allMatch(leg -> leg.train().isRunning);

@@ -40,6 +40,7 @@ final class RandomEditions {
         int slotMinute;
         int startMinute;
         boolean isRunning;
+        boolean isSplit;
         /** Whether a start after midnight is written under the next service date. */
         boolean usesNextServiceDate;
     }
@@ -69,7 +70,9 @@ final class RandomEditions {
         for (PhysicalTrain train : trains) {
             changeTrain(train);
             if (train.isRunning) {
-                for (int[] section : chooseSections(train.route.length() - 1)) {
+                List<int[]> sections = chooseSections(train.route.length() - 1);
+                train.isSplit = sections.getFirst()[1] == sections.getLast()[0];
+                for (int[] section : sections) {
                     String tripId = "%s-%d-%d%d".formatted(tripIdPrefix, train.index, section[0], section[1]);
                     trainsByTripId.put(tripId, train);
                     trips.add(formatTrip(tripId, train, section));

@@ -31,11 +31,11 @@ class ReusedIdentifierTests extends ImportTestBase {
                 "d - E=8:00 F=9:00",
                 "e - E=12:00 F=13:00",
                 "f - E=16:00 F=17:00");
-        assertThat(listRows(message)).contains("t,t,2030-03-04,,");
+        assertThat(message).contains("t,t,2030-03-04,,");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {",*,,separate,", ""})
+    @ValueSource(strings = {",*,,separate,", ",100,,separate,"})
     void keepsAnUnrelatedTrainOfAnotherFeedWithTheSameNumberAndStopIds(String row) {
         harness.setDecisions(row);
         load(new LoadOptions("north", Policy.STOP, Policy.STOP, false), "t 100 A=8:00 B=9:00");

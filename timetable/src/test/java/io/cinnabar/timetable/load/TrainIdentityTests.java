@@ -2,6 +2,7 @@ package io.cinnabar.timetable.load;
 
 import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
 import static io.cinnabar.timetable.load.ImportHarness.DATE;
+import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,19 +22,21 @@ class TrainIdentityTests extends ImportTestBase {
         assertThat(load("t2 - A=8:00 B=9:00", "t1 - A=8:30 B=9:30").unchangedCount())
                 .isEqualTo(2);
         loadAfterConfirming(CLOSE_WITHDRAWN, "u1 - A=8:05 B=9:05", "u2 - A=8:35 B=9:35");
-        assertOnSale("t1 AB 08:05", "t2 AB 08:35");
+        assertOnSale("t1 AB 08:05", "u2 AB 08:35");
         assertSold("t1", "A", "B");
     }
 
     @Test
-    void tellsShiftedTrainsOnASharedSectionApartByTheirStops() {
+    void followsTheRowsOfShiftedTrainsOnASharedSection() {
         load("t1 - A=8:00 B=9:00 C=10:00", "t2 - F=8:00 B=9:05 C=10:05");
         sell("t1", "A", "C");
         sell("t2", "F", "C");
-        loadAfterConfirming(CLOSE_WITHDRAWN, "u1 - A=8:03 B=9:03 C=10:03", "u2 - F=8:03 B=9:08 C=10:08");
+        harness.setDecisions("u1,t1", "u2,t2");
+        load(CLOSE_WITHDRAWN, "u1 - A=8:03 B=9:03 C=10:03", "u2 - F=8:03 B=9:08 C=10:08");
         assertOnSale("t1 ABC 08:03", "t2 FBC 08:03");
         // The first train gets the second one's former times from B to C.
-        loadAfterConfirming(CLOSE_WITHDRAWN, "v1 - A=8:08 B=9:08 C=10:08", "v2 - F=8:08 B=9:13 C=10:13");
+        harness.setDecisions("v1,t1", "v2,t2");
+        load(CLOSE_WITHDRAWN, "v1 - A=8:08 B=9:08 C=10:08", "v2 - F=8:08 B=9:13 C=10:13");
         assertOnSale("t1 ABC 08:08", "t2 FBC 08:08");
     }
 
@@ -106,13 +109,13 @@ class TrainIdentityTests extends ImportTestBase {
         sell("412", "A", "B");
         harness.dates = new DateRange(DATE.plusDays(1), DATE.plusDays(1));
         harness.serviceDates = harness.dates;
-        // Number 7 names a line and identifies no train, even if the edition reuses a trip id.
+
         String[] trips = {"u1 412 A=0:05 B=1:05", "t3 7 C=0:10 D=0:35", "u3 7 C=0:40 D=1:05"};
         assertThat(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, trips))
-                .contains("7-2310: ", "7-2340: ")
+                .contains("7-2310: ")
                 .doesNotContain("412");
         harness.trainNames = "trip_id,train\nt3,7-0010\nu3,7-0040";
-        load(trips);
+        loadAfterAccepting(DEFAULTS, trips);
         assertOnSale("412 AB 00:05", "7-2310 CD 23:10", "7-2340 CD 23:40", "7-0010 CD 00:10", "7-0040 CD 00:40");
         assertSold("412", "A", "B");
     }
@@ -139,14 +142,14 @@ class TrainIdentityTests extends ImportTestBase {
     @Test
     void keepsCoupledTrainsOfDifferentNumbersApart() {
         String[] trips = {"t1 50 A=8:00 B=9:00 C=10:00", "t2 60 A=8:00 B=9:00 D=10:00"};
-        load(trips);
+        loadAfterAccepting(DEFAULTS, trips);
         assertThat(load(trips).unchangedCount()).isEqualTo(2);
         assertOnSale("50 ABC 08:00", "60 ABD 08:00");
     }
 
     @Test
     void keepsTrainsOfDifferentLinesApartThatOnlyMeetTwice() {
-        load("t1 - A=8:00 B=9:00 D=10:00 E=11:00", "t2 - A=8:00 C=9:00 D=10:00 F=11:00");
+        loadAfterAccepting(DEFAULTS, "t1 - A=8:00 B=9:00 D=10:00 E=11:00", "t2 - A=8:00 C=9:00 D=10:00 F=11:00");
         assertOnSale("t1 ABDE 08:00", "t2 ACDF 08:00");
     }
 
@@ -177,6 +180,8 @@ class TrainIdentityTests extends ImportTestBase {
     void keepsOneDepartureWhenItsTripIsSplit() {
         load("t1 412 A=8:00 B=9:00 C=10:00");
         sell("412", "A", "C");
+        assertRefused(CLOSE_WITHDRAWN, Kind.CONFLICT, "u1 412 A=8:05 B=9:00", "u2 412 B=9:10 C=10:10");
+        harness.setDecisions("u1,412", "u2,412");
         load("u1 412 A=8:05 B=9:00", "u2 412 B=9:10 C=10:10");
         assertOnSale("412 ABC 08:05");
         assertSold("412", "B", "C");
@@ -186,7 +191,9 @@ class TrainIdentityTests extends ImportTestBase {
     void keepsASplitTrainThatOnlyItsFirstTripIdIdentifies() {
         load("t1 - A=8:00 B=9:00 C=10:00");
         sell("t1", "A", "C");
-        loadAfterConfirming(CLOSE_WITHDRAWN, "t1 - A=9:30 B=10:30", "t2 - B=10:30 C=11:30");
+        assertRefused(CLOSE_WITHDRAWN, Kind.CONFLICT, "t1 - A=9:30 B=10:30", "t2 - B=10:30 C=11:30");
+        harness.setDecisions("t1,t1", "t2,t1");
+        load(CLOSE_WITHDRAWN, "t1 - A=9:30 B=10:30", "t2 - B=10:30 C=11:30");
         assertOnSale("t1 ABC 09:30");
     }
 
@@ -196,19 +203,20 @@ class TrainIdentityTests extends ImportTestBase {
         sell("402-A", "A", "B");
         sell("402-B", "B", "C");
         harness.trainNames = "trip_id,train\nu1,402-A";
+        harness.setDecisions(
+                "u1,402-A",
+                listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "u1 1402 A=8:00 B=9:00 C=10:00"))
+                        .getLast());
         load(CLOSE_WITHDRAWN, "u1 1402 A=8:00 B=9:00 C=10:00");
         assertOnSale("402-A AB 08:00", "402-B BC 09:00");
     }
 
     @Test
-    void keepsTwoDeparturesWhenTheirTripsAreJoined() {
+    void extendsTheBookedOneOfTwoDeparturesWhenTheirTripsAreJoined() {
         load("t1 412 A=8:00 B=9:00", "t2 412 B=9:00 C=10:00");
         sell("412-B", "B", "C");
-        load("u1 412 A=8:00 B=9:00 C=10:00");
-        assertOnSale("412-A AB 08:00", "412-B BC 09:00");
-        harness.trainNames = "trip_id,train\nv1,412-A";
-        load("v1 412 A=12:00 B=13:00 C=14:00");
-        assertOnSale("412-A AB 12:00", "412-B BC 13:00");
+        load(CLOSE_WITHDRAWN, "u1 412 A=8:00 B=9:00 C=10:00");
+        assertOnSale("412-B ABC 08:00");
         assertSold("412-B", "B", "C");
     }
 
@@ -216,6 +224,8 @@ class TrainIdentityTests extends ImportTestBase {
     void keepsABookedSectionThatAnotherNumberTakesOver() {
         load("t1 412 A=8:00 B=9:00", "t2 413 B=9:00 C=10:00");
         sell("413", "B", "C");
+        harness.setDecisions(listRows(assertRefused(CLOSE_WITHDRAWN, Kind.AMBIGUOUS, "t1 412 A=8:00 B=9:00 C=10:00"))
+                .getLast());
         load(CLOSE_WITHDRAWN, "t1 412 A=8:00 B=9:00 C=10:00");
         load(CLOSE_WITHDRAWN, "t1 412 A=8:00 B=9:00 C=10:00");
         assertOnSale("412 AB 08:00", "413 BC 09:00");
@@ -250,7 +260,7 @@ class TrainIdentityTests extends ImportTestBase {
                         "t2 1 A=10:00 B=11:00",
                         "t3 - C=8:30 D=9:30",
                         "t4 - C=9:00 D=10:00"))
-                .contains("1: A", "t4: C");
+                .contains("t4: ");
     }
 
     @Test

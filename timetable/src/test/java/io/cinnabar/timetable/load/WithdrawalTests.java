@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class WithdrawalTests extends ImportTestBase {
@@ -60,7 +61,34 @@ class WithdrawalTests extends ImportTestBase {
         harness.setDecisions();
         load(north, FIRST);
         assertOnSale("1 AB 08:00", "1-0800 EF 08:00");
-        assertThat(assertRefused(south, Kind.MANUAL, "t1 1 E=10:00 F=11:00", "t9 1 A=8:05 B=9:05"))
-                .contains("stops of feed north");
+        assertThat(assertRefused(south, Kind.AMBIGUOUS, "t1 1 E=10:00 F=11:00", "t9 1 A=8:05 B=9:05"))
+                .contains("--feed-name north");
+    }
+
+    @Test
+    void derivesTheRetireTimeOfAWithdrawnDepartureFromTheFlag() {
+        harness.retireAfter = Duration.ofHours(1);
+        load(FIRST, SECOND);
+        sell("2", "C", "D");
+        harness.retireAfter = Duration.ofHours(5);
+        load(CLOSE_WITHDRAWN, FIRST);
+
+        assertThat(harness.getDefinition(createId("2")).retireTime()).hasToString("2030-03-04T14:00:00Z");
+        assertOnSale("1 AB 08:00");
+        assertRepeatSendsNothing(CLOSE_WITHDRAWN, FIRST);
+    }
+
+    @Test
+    void clearsTheRetireTimeOfASkippedDepartureUntilAnImportLoadsIt() {
+        String postponedTrip = "t1 1 A=18:00 B=19:00";
+        harness.retireAfter = Duration.ofHours(1);
+        load(FIRST);
+        sell("1", "A", "B");
+
+        harness.importTrips(new LoadOptions("", Policy.STOP, Policy.STOP, true), postponedTrip);
+        assertThat(harness.getDefinition(createId("1")).retireTime()).isNull();
+
+        loadAfterAccepting(DEFAULTS, postponedTrip);
+        assertThat(harness.getDefinition(createId("1")).retireTime()).hasToString("2030-03-04T20:00:00Z");
     }
 }
