@@ -163,7 +163,8 @@ class DoubleSaleTests extends ImportTestBase {
             strings = {"EC412 B=9:30 C=10:00", "EC412 C=8:30 B=9:01", "EC412 D=9:35 E=10:00", "EC413 B=8:30 C=9:01"})
     void loadsTwoCategoriesThatDifferInTimeSectionOrDigits(String listing) {
         String[] trips = {"a RJ412 A=8:00 B=8:30 C=9:00 D=9:30", "b " + listing};
-assertThat((listing.startsWith("EC413") ? loadAfterAccepting(DEFAULTS, trips) : load(trips)).createdCount()).isEqualTo(2);
+        assertThat((listing.startsWith("EC413") ? loadAfterAccepting(DEFAULTS, trips) : load(trips)).createdCount())
+                .isEqualTo(2);
     }
 
     @Test

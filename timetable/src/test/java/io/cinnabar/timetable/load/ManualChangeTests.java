@@ -130,7 +130,7 @@ class ManualChangeTests extends ImportTestBase {
         load(WHOLE_TRIP);
         setStops("412", manualCalls);
         load(WHOLE_TRIP);
-assertRepeatSendsNothing(DEFAULTS, WHOLE_TRIP);
+        assertRepeatSendsNothing(DEFAULTS, WHOLE_TRIP);
         harness.closeBefore = Duration.ofMinutes(30);
         harness.retireAfter = Duration.ofHours(5);
         load(WHOLE_TRIP);
@@ -362,7 +362,7 @@ assertRepeatSendsNothing(DEFAULTS, WHOLE_TRIP);
         harness.dates = new DateRange(DATE.minusDays(6), DATE);
         load(trips);
         harness.dates = new DateRange(DATE, DATE);
-setStops("t", "A=22:00 C=23:55");
+        setStops("t", "A=22:00 C=23:55");
         harness.dates = new DateRange(ImportHarness.DATE.plusDays(1), ImportHarness.DATE.plusDays(7));
         assertThat(load(trips).createdCount()).isEqualTo(14);
     }
@@ -573,7 +573,7 @@ setStops("t", "A=22:00 C=23:55");
         harness.dates = new DateRange(DATE.minusDays(6), DATE);
         load(isKnown ? new String[] {nightTrip, trips[1]} : new String[] {nightTrip});
         harness.dates = new DateRange(DATE, DATE);
-setStops("412", "A=22:00 C=30:00");
+        setStops("412", "A=22:00 C=30:00");
         harness.dates = new DateRange(ImportHarness.DATE.plusDays(1), ImportHarness.DATE.plusDays(7));
         if (!isKnown) {
             harness.setDecisions(

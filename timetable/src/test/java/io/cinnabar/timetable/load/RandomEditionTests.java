@@ -61,8 +61,8 @@ class RandomEditionTests extends ImportTestBase {
             importAndResolve(trips);
             checkDeparturesOnSale();
             // No answer is needed again.
-harness.trainNames = harness.trainNames.replaceAll(".*,q\\p{XDigit}{16}", "");
-assertRepeatSendsNothing(CLOSE_WITHDRAWN, trips);
+            harness.trainNames = harness.trainNames.replaceAll(".*,q\\p{XDigit}{16}", "");
+            assertRepeatSendsNothing(CLOSE_WITHDRAWN, trips);
             sellSeats(random);
         }
         assertThat(soldSeats).isNotEmpty();
