@@ -1,6 +1,5 @@
 package io.cinnabar.inventory.model;
 
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.SynchronousEngine;
@@ -19,6 +18,7 @@ import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.TaggedDeparture;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
 package io.cinnabar.inventory.model;
 
-import java.util.function.Supplier;
 import static io.cinnabar.inventory.model.RejectedException.rejectIf;
 import static io.cinnabar.inventory.model.RejectedException.toResult;
 
@@ -50,6 +49,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -186,13 +186,15 @@ final class ModelInventory {
 
     private Object applyCommand(Command<?> command) {
         return switch (command) {
-            case Command.FencedImport fenced -> applyFenced(fenced.importId(), fenced.expectedFence(), () -> applyUnrecorded(fenced.command()));
+            case Command.FencedImport fenced ->
+                applyFenced(fenced.importId(), fenced.expectedFence(), () -> applyUnrecorded(fenced.command()));
             case Command.Conditional conditional -> applyConditional(conditional);
             case Command.RecordedImport recorded -> applyRecorded(recorded);
-            case Command.SetFeedRecords update -> applyFenced(update.importId(), update.expectedFence(), () -> {
-                feedRecords = update.records();
-                return Change.UPDATED;
-            });
+            case Command.SetFeedRecords update ->
+                applyFenced(update.importId(), update.expectedFence(), () -> {
+                    feedRecords = update.records();
+                    return Change.UPDATED;
+                });
             case Command.Hold hold -> createBooking(hold, booking -> booking.setExpiry(now, hold.holdMillis()));
             case Command.Buy buy -> createBooking(buy, booking -> booking.purchase(buy.details()));
             case Command.EraseDetails erase
@@ -202,7 +204,10 @@ final class ModelInventory {
             case Command.LoadDeparture load -> loadDeparture(load.definition(), null);
             case Command.SetSalesOpen setting -> setSalesOpen(getDeparture(setting.departure()), setting.open());
             case Command.SetSeatsBlocked block -> setSeatsBlocked(getDeparture(block.departure()), block);
-            case Command.ImportDeparture _, Command.ReplaceDeparture _, Command.SuspendDeparture _, Command.WithdrawDeparture _ -> applyUnrecorded((Command.DepartureCommand) command);
+            case Command.ImportDeparture _,
+                    Command.ReplaceDeparture _,
+                    Command.SuspendDeparture _,
+                    Command.WithdrawDeparture _ -> applyUnrecorded((Command.DepartureCommand) command);
             case Command.SetDelay delay -> setDelay(getDeparture(delay.departure()), delay.delayMinutes());
             case Command.RetireDeparture retire ->
                 retireDeparture(getDeparture(retire.departure()), retire.confirmedBookingCount());
@@ -217,7 +222,8 @@ final class ModelInventory {
                         .map(range -> toResult(() -> readAvailability(range)))
                         .toList();
             case Query.GetImportFence _ -> fence;
-            case Query.GetImportRecord get -> ByteBuffer.wrap(get.departure() == null ? feedRecords : readImportRecord(get.departure()));
+            case Query.GetImportRecord get ->
+                ByteBuffer.wrap(get.departure() == null ? feedRecords : readImportRecord(get.departure()));
             case Query.GetSeatMap get -> readSeatMap(get.range());
             case Query.GetManifest get -> readManifest(get);
             case Query.GetSummaries get -> listSummaries(get.departures());
@@ -463,7 +469,8 @@ final class ModelInventory {
                 Cause.DEPARTURE_CHANGED);
         return importDeparture(
                 new Command.ImportDeparture(command.definition(), command.source(), command.expectedState()),
-                command.newStopIndexes(), keepsStatus);
+                command.newStopIndexes(),
+                keepsStatus);
     }
 
     private Change suspendDeparture(Command.SuspendDeparture command) {

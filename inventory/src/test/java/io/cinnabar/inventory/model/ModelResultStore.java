@@ -1,9 +1,9 @@
 package io.cinnabar.inventory.model;
 
-import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Result;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -565,17 +565,17 @@ class ManualChangeTests extends ImportTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"true", "false"})
-    void asksOnlyAboutAnUnknownConnectionOfManualStops(boolean isKnown) {
+    @CsvSource({"true, 23:00", "true, 23:01", "false, 23:00"})
+    void asksUnlessTheTrainsNearManualStopsRepeatTheLastWeek(boolean isKnown, String time) {
         String nightTrip = "t1 412 A=22:00 B=23:00 C=30:00";
-        String[] trips = {"t1 412 A=22:00 B=23:01 C=30:00", "w 300 C=6:10 F=9:00"};
+        String[] trips = {nightTrip.replace("23:00", time), "w 300 C=6:10 F=9:00"};
         harness.serviceDates = harness.serviceDates.addMargin(2);
         harness.dates = new DateRange(DATE.minusDays(6), DATE);
         load(isKnown ? new String[] {nightTrip, trips[1]} : new String[] {nightTrip});
         harness.dates = new DateRange(DATE, DATE);
         setStops("412", "A=22:00 C=30:00");
         harness.dates = new DateRange(ImportHarness.DATE.plusDays(1), ImportHarness.DATE.plusDays(7));
-        if (!isKnown) {
+        if (!isKnown || !time.equals("23:00")) {
             harness.setDecisions(
                     listRows(assertRefused(KEEP, Kind.AMBIGUOUS, trips)).getFirst());
         }

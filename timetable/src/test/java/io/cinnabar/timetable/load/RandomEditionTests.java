@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.RandomEditions.PhysicalTrain;
 import io.cinnabar.timetable.match.Question;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +37,7 @@ class RandomEditionTests extends ImportTestBase {
     private static final int EDITION_COUNT = 10;
     private static final int DAY_COUNT = 3;
     private static final int DAY_MINUTES = 24 * 60;
+    private static final Pattern TRIP_ID = Pattern.compile("trip_id='([^']+)'");
 
     /** A leg of a physical train on the day on which its slot is {@code day} days after the first date. */
     private record Leg(PhysicalTrain train, int day, int index) {}
@@ -73,11 +76,20 @@ class RandomEditionTests extends ImportTestBase {
         Set<String> rows = new LinkedHashSet<>(listMergingRows());
         while (true) {
             harness.setDecisions(rows.toArray(String[]::new));
-            TimetableLoader loader = harness.importTrips(CLOSE_WITHDRAWN, trips);
+            int rowCount = rows.size();
+            TimetableLoader loader;
+            try {
+                loader = harness.importTrips(CLOSE_WITHDRAWN, trips);
+            } catch (InputException e) {
+                TRIP_ID.matcher(e.getMessage())
+                        .results()
+                        .forEach(result -> rows.addAll(listNamingRows(editions.trainsByTripId.get(result.group(1)))));
+                assertThat(rows).as("new answers to %s", e.getMessage()).hasSizeGreaterThan(rowCount);
+                continue;
+            }
             if (loader.canLoad()) {
                 return;
             }
-            int rowCount = rows.size();
             loader.getReport()
                     .questions()
                     .forEach(question ->
@@ -88,9 +100,16 @@ class RandomEditionTests extends ImportTestBase {
 
     /** An import does not join consecutive trips, so the operator gives them the name of the train's departure. */
     private List<String> listMergingRows() {
+        return editions.trains.stream()
+                .filter(train -> train.isSplit)
+                .flatMap(train -> listNamingRows(train).stream())
+                .toList();
+    }
+
+    private List<String> listNamingRows(PhysicalTrain train) {
         List<String> rows = new ArrayList<>();
-        editions.trainsByTripId.forEach((tripId, train) -> {
-            for (int day = -2; train.isSplit && day <= DAY_COUNT; day++) {
+        editions.trainsByTripId.forEach((tripId, other) -> {
+            for (int day = -2; other == train && day <= DAY_COUNT; day++) {
                 rows.add(formatNamingRow(tripId, train, day));
             }
         });
