@@ -219,8 +219,9 @@ final class DepartureCommands {
             return Cause.STORAGE_FULL;
         }
         if (!header.exists()) {
+            byte[] retiredRecord = header.readImportRecord();
             departure.clear(departures.getContext());
-            departure.writeDefinition(definition, state);
+            departure.writeDefinition(definition, state, retiredRecord);
             return accept(result, Change.CREATED);
         }
         DepartureDefinition oldDefinition = header.decodeDefinition();

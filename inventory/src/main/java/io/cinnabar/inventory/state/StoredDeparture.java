@@ -106,7 +106,10 @@ public final class StoredDeparture {
      * as they are.
      */
     public void writeDefinition(DepartureDefinition definition, DepartureState state) {
-        byte[] importRecord = header.readImportRecord();
+        writeDefinition(definition, state, header.readImportRecord());
+    }
+
+    public void writeDefinition(DepartureDefinition definition, DepartureState state, byte[] importRecord) {
         replaceRoot(DepartureHeader.getRootBytes(definition));
         image.putLong(root + RootLayout.RETIRED_TIME_OFFSET, 0);
         header.writeGeometry(definition);
