@@ -58,7 +58,7 @@ class EndToEndTests {
 
     @BeforeEach
     void importTimetable() throws IOException {
-        assertThat(importFeed(TRAIN_10 + TRAIN_20, "--timeout 60s")
+        assertThat(importFeed(TRAIN_10 + TRAIN_20, "--timeout 60s --reset-omitted")
                         .assertExitCode(0)
                         .getText("/created_count"))
                 .isEqualTo("2");
@@ -235,15 +235,16 @@ class EndToEndTests {
     }
 
     @Test
-    void ambiguousTrainLoadsNothingUntilItIsNamed() throws IOException {
+    void ambiguousTrainLoadsNothingUntilItsQuestionIsAnswered() throws IOException {
         String reference = succeed("buy 20@").getText("/reference");
         String moved = TRAIN_10 + TRAIN_20.replace("20,1", "20,2");
         Invocation refused = importFeed(moved, "--close-withdrawn").assertExitCode(ExitCodes.REJECTED);
         assertThat(refused.getText("/differences/0/kind")).isEqualTo("AMBIGUOUS");
         assertThat(refused.err()).contains("--train-names");
 
-        Path names = Files.writeString(directory.resolve("names.csv"), "trip_id,train\n20,20");
-        importFeed(moved, "--train-names " + names).assertExitCode(0);
+        Path plan = directory.resolve("plan.csv");
+        importFeed(moved, "--plan " + plan).assertExitCode(ExitCodes.REJECTED);
+        importFeed(moved, "--train-names " + plan).assertExitCode(0);
         assertThat(succeed("booking " + reference).getText("/lines/0/from/time"))
                 .endsWith("T21:00:00Z");
     }
@@ -291,7 +292,7 @@ class EndToEndTests {
         assertThat(importFeed(TRAIN_10 + TRAIN_20, "--skip-conflicts")
                         .assertExitCode(1)
                         .err())
-                .contains("omitting --compositions, --close-before would");
+                .contains("earlier imports had --close-before 300s, --compositions");
         assertThat(succeed("departure 10@").getNode("/coaches")).hasSize(1);
         importFeed(TRAIN_10 + TRAIN_20, "--reset-omitted").assertExitCode(0);
         assertThat(succeed("departure 10@").getNode("/coaches")).hasSize(6);
