@@ -1,5 +1,9 @@
 package io.cinnabar.localcluster;
 
+import java.util.Objects;
+import java.io.File;
+import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.storage.file.RuntimeDirectory;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.replica.storage.ReplicaStorage;
@@ -116,8 +120,19 @@ public final class LocalCluster implements AutoCloseable {
         replicas.forEach(ReplicaProcess::close);
         getPeerNetwork().ifPresent(PeerNetwork::close);
         if (isDirectoryTemporary) {
-            Directories.delete(directory);
+            deleteCluster(directory);
         }
+    }
+
+    /** Deletes the directory of a stopped cluster, if it exists, and its replicas' sync records. */
+    public static void deleteCluster(Path clusterDirectory) {
+        for (File child : Objects.requireNonNullElse(clusterDirectory.toFile().listFiles(), new File[0])) {
+            Path dataDirectory = child.toPath().resolve(ClusterFormatter.DATA_DIRECTORY);
+            if (Files.isDirectory(dataDirectory)) {
+                RuntimeDirectory.DEFAULT.deleteFiles(dataDirectory);
+            }
+        }
+        Directories.delete(clusterDirectory);
     }
 
     private ReplicaProcess createReplica(int replicaId, List<String> startArguments) {
