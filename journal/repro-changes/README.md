@@ -28,10 +28,10 @@ Each changed script exits with 1 on 8a3e90a, with 0 on 18c5dd31, and with 0 on b
 
 ## Since `metadata` became `metadata-N`
 
-The author of that change also wrote these.
+The author of that change also wrote these. Another model checked the first and the last.
 
 | Diff | Why the copy is as strict |
 |---|---|
-| [restore-rollback](restore-rollback.diff) | The two `restore-*` scripts copy while the last generation has or lacks its seal, and still require a sale before the next generation. |
+| [restore-rollback](restore-rollback.diff) | The two `restore-*` scripts copy while the last generation has or lacks its seal, and still require a sale before the next generation. The first version knew only `metadata-N`, and so showed nothing on 0.2.0. This one also reads `metadata`: both scripts lose a sale and sell its seat again on bd396e42, and pass on cc3bbda4. |
 | [operator-repair-rolls-back-log](operator-repair-rolls-back-log.diff), [durability-startup-damage-not-counted](durability-startup-damage-not-counted.diff) | They damage the same bytes, in every generation. |
-| [durability-retirement-restarts-transfer](durability-retirement-restarts-transfer.diff) | A transfer now omits retired details and ends early. The copy requires it to be running at the retirement, and still allows no failure. |
+| [durability-retirement-restarts-transfer](durability-retirement-restarts-transfer.diff) | A transfer now omits retired details and ends early. The copy requires it to be running at the retirement, and still allows no failure. It reaches its trigger on cc3bbda4, whose sources have 0 bytes of details left, against 72 MB on bd396e42, which had fixed the bug by pinning them. |

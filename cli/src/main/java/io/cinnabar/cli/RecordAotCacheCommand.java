@@ -1,14 +1,8 @@
 package io.cinnabar.cli;
 
-import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.benchmark.scenario.TrainingRun;
-import io.cinnabar.cli.server.StartArguments;
 import io.cinnabar.cli.server.StartCommand;
-import io.cinnabar.recovery.RouteChoice;
-import io.cinnabar.server.Server;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -21,15 +15,7 @@ final class RecordAotCacheCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         StartCommand.prepareProcess();
-        TrainingRun.run(RecordAotCacheCommand::startReplica);
+        TrainingRun.run(StartCommand::startTrainingReplica);
         return ExitCode.OK;
-    }
-
-    private static Server startReplica(Path directory, RouteChoice route) throws IOException {
-        String[] arguments = {"start", directory.toString(), "--route", route.name()};
-        Server server =
-                StartArguments.tryParse(arguments, Map.of()).orElseThrow().startServer();
-        server.startHttp(HttpSettings.DEFAULT);
-        return server;
     }
 }

@@ -1,14 +1,13 @@
 package io.cinnabar.localcluster;
 
-import java.util.Objects;
-import java.io.File;
-import io.cinnabar.server.config.ClusterFormatter;
-import io.cinnabar.storage.file.RuntimeDirectory;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.replica.storage.ReplicaStorage;
+import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.RuntimeDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.io.File;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -17,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;

@@ -3,6 +3,7 @@ package io.cinnabar.localcluster;
 import io.cinnabar.server.runtime.ResidentMemory;
 import io.cinnabar.storage.file.RuntimeDirectory;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -11,10 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaProcess implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
     private static final int LOG_TAIL_LINE_COUNT = 30;
+    private static final String STANDBY_READY_MESSAGE = "the standby is ready";
 
     // A stopped process cannot notice that its parent has died, so a shell does, and resumes it.
     private static final String PAUSE_SCRIPT = "kill -STOP \"$0\"; echo; read line; kill -CONT \"$0\"";
@@ -33,6 +37,8 @@ public final class ReplicaProcess implements AutoCloseable {
     private final Path dataDirectory;
     private final Path logFile;
     private @Nullable Process process;
+    private @Nullable Process standby;
+    private long standbyLogOffset;
     private @Nullable Process pauseGuard;
     private @Nullable LimitedDisk limitedDisk;
     private boolean isClosed;
@@ -65,13 +71,53 @@ public final class ReplicaProcess implements AutoCloseable {
     /** Starts the process, with {@code extraArguments} for this run only, and does not wait until it serves. */
     public synchronized void start(String... extraArguments) {
         requireNotRunning();
+        process = launchProcess(List.of(extraArguments));
+    }
+
+    /** Starts a standby beside the running process. {@link #kill} and {@link #stop} end both. */
+    public synchronized void startStandby(String... extraArguments) {
+        killStandby();
+        standbyLogOffset = logFile.toFile().length();
+        standby = launchProcess(
+                Stream.concat(Stream.of(extraArguments), Stream.of("--standby")).toList());
+    }
+
+    /** Returns whether the standby has logged the end of its training. */
+    public synchronized boolean isStandbyReady() {
+        if (standby == null || !standby.isAlive()) {
+            throw new IllegalStateException("the standby is not running; see logFile=" + logFile);
+        }
+        try (InputStream log = Files.newInputStream(logFile)) {
+            log.skipNBytes(standbyLogOffset);
+            return new String(log.readAllBytes(), StandardCharsets.ISO_8859_1).contains(STANDBY_READY_MESSAGE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Is {@link #kill}, but spares the standby, which from then on is this replica's process. */
+    public synchronized void killBesideStandby() {
+        Process successor = Objects.requireNonNull(standby, "no standby was started");
+        standby = null;
+        kill();
+        process = successor;
+    }
+
+    private void killStandby() {
+        if (standby != null) {
+            standby.destroyForcibly().onExit().join();
+            standby = null;
+        }
+    }
+
+    private Process launchProcess(List<String> extraArguments) {
         if (isClosed) {
             throw new IllegalStateException("replica with dataDirectory=%s is closed".formatted(dataDirectory));
         }
         List<String> arguments = new ArrayList<>(command);
-        arguments.addAll(List.of(extraArguments));
+        arguments.addAll(extraArguments);
         try {
-            process = new ProcessBuilder(arguments)
+            return new ProcessBuilder(arguments)
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
                     .start();
@@ -96,6 +142,7 @@ public final class ReplicaProcess implements AutoCloseable {
 
     /** Sends SIGKILL, if the process is running, and waits until it has ended. */
     public synchronized void kill() {
+        killStandby();
         if (process != null) {
             process.destroyForcibly().onExit().join();
             process = null;
@@ -105,6 +152,7 @@ public final class ReplicaProcess implements AutoCloseable {
 
     /** Sends SIGTERM, if the process is running, and waits until it has ended; kills it after 30 s. */
     public synchronized void stop() {
+        killStandby();
         resume();
         if (process != null) {
             // Process.destroy would also close standard input, which ends the replica without draining.

@@ -78,6 +78,12 @@ public final class Server implements AutoCloseable {
 
     /** Opens the data directory, and starts to join the cluster and to listen for clients. */
     public Server(ServerConfiguration configuration, Supplier<StateMachine> stateMachines) throws IOException {
+        this(configuration, stateMachines, 0);
+    }
+
+    /** @param startUptimeMillis the JVM's uptime from which the status counts this replica's start; a standby's is not 0 */
+    public Server(ServerConfiguration configuration, Supplier<StateMachine> stateMachines, long startUptimeMillis)
+            throws IOException {
         this.configuration = configuration;
         try {
             int replicaId = configuration.replicaId();
@@ -148,7 +154,7 @@ public final class Server implements AutoCloseable {
                     threads.startExecutors(transport.getControlExecutor()),
                     System::nanoTime,
                     System::currentTimeMillis,
-                    runtime.getUptime(),
+                    runtime.getUptime() - startUptimeMillis,
                     incarnation.join());
             replica = Replica.start(
                     environment,

@@ -7,6 +7,7 @@ import io.cinnabar.benchmark.scenario.BenchmarkSettings;
 import io.cinnabar.benchmark.scenario.Rejoin;
 import io.cinnabar.benchmark.scenario.RejoinSettings;
 import io.cinnabar.benchmark.scenario.Scenario;
+import io.cinnabar.benchmark.scenario.Takeover;
 import io.cinnabar.benchmark.system.CinnabarProvider;
 import io.cinnabar.benchmark.system.ClusterObserver;
 import io.cinnabar.benchmark.system.SystemSettings;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
-/** A small {@link Rejoin} with live progress, which takes about a minute. */
+/** A small {@link Rejoin} and then a {@link Takeover}, with live progress, which take about a minute and a half. */
 public final class Demo {
     private static final int REPLICA_COUNT = 5;
     private static final long SEED = 1;
@@ -29,6 +30,8 @@ public final class Demo {
 
     /** Shorter than the benchmark's 10 s, which a laptop with other work may never pass without a stall. */
     private static final Duration WINDOW = Duration.ofSeconds(2);
+
+    private static final String TAKEOVER_SECONDS = "takeover_seconds";
 
     private Demo() {}
 
@@ -54,8 +57,9 @@ public final class Demo {
                 RejoinSettings.Quorum.NONE,
                 WINDOW,
                 ClusterObserver.RECOVERY_TIMEOUT);
-        Report report =
-                Benchmark.run(createSettings(timetable, size), new WithProgress(new Rejoin(rejoin), output), output);
+        Scenario scenario = new RejoinAndTakeover(
+                new Rejoin(rejoin), new Takeover(1, false, WINDOW, ClusterObserver.RECOVERY_TIMEOUT), output);
+        Report report = Benchmark.run(createSettings(timetable, size), scenario, output);
         printSummary(report, output);
         return report.isTrue(Report.VERIFIED);
     }
@@ -83,11 +87,13 @@ public final class Demo {
                 """
 
                 Rejoin time   %.2f s, from %,.0f commands behind, with %,.0f MB of state
+                Takeover      %.2f s, from the kill of a process until its standby is a full member
                 Survivors     %,.0f commands/s, p99 %.1f ms; worst second: %.0f%% of the offered load
                 Digests       %s at position %,.0f""",
                 report.getNumber("rejoin_seconds"),
                 report.getNumber("backlog_commands"),
                 report.getNumber("state_bytes") / 1e6,
+                report.getNumber(TAKEOVER_SECONDS),
                 report.getNumber("commands_per_second"),
                 report.getNumber("p99_ms"),
                 100 * report.getNumber("worst_second_share"),
@@ -102,16 +108,20 @@ public final class Demo {
                         : "FAILED        " + report.getFields().get("violations"));
     }
 
-    private record WithProgress(Scenario scenario, Consumer<String> output) implements Scenario {
+    private record RejoinAndTakeover(Rejoin rejoin, Takeover takeover, Consumer<String> output) implements Scenario {
         @Override
         public String getName() {
-            return scenario.getName();
+            return rejoin.getName();
         }
 
         @Override
         public Measurement measure(BenchmarkRun run) {
             try (var _ = new LiveProgress(run, output)) {
-                return scenario.measure(run);
+                Measurement measurement = rejoin.measure(run);
+                measurement
+                        .fields()
+                        .put(TAKEOVER_SECONDS, takeover.measure(run).fields().getNumber("rejoin_seconds"));
+                return measurement;
             }
         }
     }

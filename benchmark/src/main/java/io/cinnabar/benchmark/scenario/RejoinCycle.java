@@ -99,6 +99,7 @@ final class RejoinCycle {
         run.log("Restarting replica %d with disk=%s", replicaId, disk.name().toLowerCase(Locale.ROOT));
         long backlogCommandCount = observation.fetchBacklogCommandCount();
         ReplicaStatus leader = observer.fetchLeaderStatus();
+        observation.startCpuSampling();
         long startNanos = EpochClock.getNanos();
         startReplica(replica);
         companions.forEach(this::startReplica);
@@ -189,6 +190,7 @@ final class RejoinCycle {
             case OLD -> replica.replaceData(getCopyDirectory(replica));
             case EMPTY -> replica.eraseData();
         }
+        replica.eraseRuntimeFiles();
         replica.evictDataFromPageCache();
     }
 

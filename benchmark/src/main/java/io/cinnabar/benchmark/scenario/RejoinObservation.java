@@ -11,6 +11,7 @@ import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The measurements of one outage and rejoin, whoever kills and restarts the replica. Call its methods in order. */
 final class RejoinObservation implements AutoCloseable {
@@ -21,6 +22,7 @@ final class RejoinObservation implements AutoCloseable {
     private final Duration window;
     private final RejoinMeter meter;
     private final Report fields = new Report();
+    private @Nullable CpuSampler cpuSampler;
     private long normalStartNanos;
     private long normalEndNanos;
     private long outagePosition;
@@ -54,6 +56,11 @@ final class RejoinObservation implements AutoCloseable {
         return run.getObserver().fetchLeaderStatus().position() - outagePosition;
     }
 
+    /** Reports the processor time that the local replica uses from now until its rejoin. */
+    void startCpuSampling() {
+        cpuSampler = new CpuSampler(run.getProcess(replicaId)::getCpuTime);
+    }
+
     /**
      * Waits for the rejoin of a process that was started at {@code startNanos}.
      *
@@ -61,14 +68,33 @@ final class RejoinObservation implements AutoCloseable {
      */
     Scenario.Measurement finish(
             Outage outage, long survivorStartNanos, long startNanos, long backlogCommandCount, Duration timeout) {
+        fields.put("backlog_commands", backlogCommandCount);
+        Window survivors = waitForRejoin(survivorStartNanos, startNanos, startNanos, timeout);
+        run.log(
+                "Replica %d rejoined in %.2f s, %,d commands behind",
+                replicaId, fields.getNumber(REJOIN_SECONDS), backlogCommandCount);
+        return new Scenario.Measurement(survivors, fields.putAll(outage.describe(startNanos)));
+    }
+
+    /** Is {@link #finish} for the standby of a process that was killed at {@code killNanos}, and had ended by {@code exitNanos}. */
+    Scenario.Measurement finishTakeover(long survivorStartNanos, long killNanos, long exitNanos, Duration timeout) {
+        fields.put("exit_seconds", EpochClock.toSeconds(exitNanos - killNanos));
+        Window survivors = waitForRejoin(survivorStartNanos, killNanos, exitNanos, timeout);
+        run.log(
+                "The standby of replica %d rejoined %.2f s after the kill",
+                replicaId, fields.getNumber(REJOIN_SECONDS));
+        return new Scenario.Measurement(survivors, fields);
+    }
+
+    /** Counts from {@code startNanos}, and ignores the replica's answers before {@code firstSampleNanos}. */
+    private Window waitForRejoin(long survivorStartNanos, long startNanos, long firstSampleNanos, Duration timeout) {
         run.getSeries().recordEvent(startNanos, "restart");
-        RejoinTimes times = meter.waitForRejoin(startNanos, timeout, line -> run.log("%s", line));
+        RejoinTimes times = meter.waitForRejoin(firstSampleNanos, timeout, line -> run.log("%s", line));
         run.getSeries().recordEvent(times.servingNanos(), "serving");
         run.getSeries().recordEvent(times.votingNanos(), "voting");
         run.getSeries().recordEvent(times.rejoinNanos(), "rejoined");
         Window survivors = run.waitForWindow(survivorStartNanos, times.rejoinNanos() + window.toNanos());
         fields.put("replica", replicaId)
-                .put("backlog_commands", backlogCommandCount)
                 .put(REJOIN_SECONDS, EpochClock.toSeconds(times.rejoinNanos() - startNanos))
                 .put("serving_seconds", EpochClock.toSeconds(times.servingNanos() - startNanos))
                 .put("voting_seconds", EpochClock.toSeconds(times.votingNanos() - startNanos))
@@ -79,18 +105,20 @@ final class RejoinObservation implements AutoCloseable {
                 .put("recovery_p99_ms", getP99Millis(new Window(startNanos, times.rejoinNanos(), 0)))
                 .put("probe_p99_ms", EpochClock.toMillis(times.probeP99Nanos()))
                 .put("normal_probe_p99_ms", EpochClock.toMillis(meter.getNormalProbeP99Nanos()))
-                .putAll(outage.describe(startNanos))
                 .putAll(describeRecovery(
                         meter.getLatestStatus().map(ReplicaStatus::recovery).orElseThrow()));
-        run.log(
-                "Replica %d rejoined in %.2f s, %,d commands behind",
-                replicaId, fields.getNumber(REJOIN_SECONDS), backlogCommandCount);
-        return new Scenario.Measurement(survivors, fields);
+        if (cpuSampler != null) {
+            fields.put("receiver_cpu_seconds", cpuSampler.getSecondsUntil(times.rejoinNanos()));
+        }
+        return survivors;
     }
 
     @Override
     public void close() {
         meter.close();
+        if (cpuSampler != null) {
+            cpuSampler.close();
+        }
     }
 
     private double getP99Millis(Window period) {

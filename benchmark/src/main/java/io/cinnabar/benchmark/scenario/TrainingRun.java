@@ -21,10 +21,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a small cluster inside this JVM through every kind of rejoin, so that the JVM can record an AOT cache of the
- * classes and method profiles that a restarted replica needs. See journal/rejoin-startup.md.
+ * classes and method profiles that a restarted replica needs, or compile that code for a standby. See journal/rejoin-startup.md.
  */
 public final class TrainingRun implements AutoCloseable {
     private static final int REPLICA_COUNT = 3;
@@ -50,17 +51,25 @@ public final class TrainingRun implements AutoCloseable {
         Server startReplica(Path replicaDirectory, RouteChoice route) throws IOException;
     }
 
-    private TrainingRun(ReplicaStarter starter, boolean isTlsEnabled) {
+    private TrainingRun(ReplicaStarter starter, @Nullable Path directory, boolean isTlsEnabled) {
         this.starter = starter;
-        cluster = LocalCluster.format(
-                LocalClusterOptions.ofReplicaCount(REPLICA_COUNT).withTls(isTlsEnabled));
+        cluster = LocalCluster.format(LocalClusterOptions.ofReplicaCount(REPLICA_COUNT)
+                .withDirectory(directory)
+                .withTls(isTlsEnabled));
     }
 
     public static void run(ReplicaStarter starter) throws IOException {
-        try (TrainingRun training = new TrainingRun(starter, true)) {
+        try (TrainingRun training = new TrainingRun(starter, null, true)) {
             training.runRejoins(TLS_SIZE_DIVISOR);
         }
-        try (TrainingRun training = new TrainingRun(starter, false)) {
+        try (TrainingRun training = new TrainingRun(starter, null, false)) {
+            training.runRejoins(1);
+        }
+    }
+
+    /** Trains for one kind of connection, in the empty {@code directory}, which the caller deletes. */
+    public static void runInDirectory(Path directory, boolean isTlsEnabled, ReplicaStarter starter) throws IOException {
+        try (TrainingRun training = new TrainingRun(starter, directory, isTlsEnabled)) {
             training.runRejoins(1);
         }
     }

@@ -26,6 +26,7 @@ import picocli.CommandLine.Spec;
         synopsisSubcommandLabel = "SCENARIO",
         subcommands = {
             RejoinCommand.class,
+            TakeoverCommand.class,
             SearchCommand.Throughput.class,
             BenchCommand.Latency.class,
             BenchCommand.LeaderLoss.class,

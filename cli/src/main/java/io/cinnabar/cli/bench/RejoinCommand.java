@@ -11,6 +11,7 @@ import io.cinnabar.recovery.RouteChoice;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code cinnabar bench rejoin}. */
@@ -26,9 +27,6 @@ final class RejoinCommand extends ScenarioCommand {
 
     @Option(names = "--route", description = "auto, replay or transfer.")
     RouteChoice route = RouteChoice.AUTO;
-
-    @Option(names = "--leader", description = "Kill the leader, not a follower.")
-    boolean killsLeader;
 
     @Option(names = "--backlog", converter = Quantities.Count.class, description = "Commands that the replica misses.")
     long backlogCommandCount = 24_000_000;
@@ -64,23 +62,6 @@ final class RejoinCommand extends ScenarioCommand {
     @Option(names = "--pair", description = "Kill and restart a second follower with the measured replica.")
     boolean killsPair;
 
-    @Option(names = "--repeat", description = "Cycles for each disk, on the same cluster.")
-    int repeatCount = 1;
-
-    @Option(
-            names = "--window",
-            converter = Quantities.Time.class,
-            defaultValue = "10s",
-            description = "For how long the replica must meet the criteria.")
-    Duration window;
-
-    @Option(
-            names = "--timeout",
-            converter = Quantities.Time.class,
-            defaultValue = "5m",
-            description = "The longest rejoin to wait for.")
-    Duration timeout;
-
     @Option(names = "--replica", description = "With --cluster: the replica that you will kill and restart.")
     int replicaId = 1;
 
@@ -91,15 +72,18 @@ final class RejoinCommand extends ScenarioCommand {
             description = "With --cluster: the load after the warm-up, which must cover the outage and the rejoin.")
     Duration duration;
 
+    @Mixin
+    RejoinOptions rejoin;
+
     @Override
     Scenario createScenario() {
         if (clientPropertiesFile != null) {
-            return new RemoteRejoin(replicaId, repeatCount, quorum != Quorum.NONE, duration, window);
+            return new RemoteRejoin(replicaId, rejoin.repeatCount, quorum != Quorum.NONE, duration, rejoin.window);
         }
         return new Rejoin(new RejoinSettings(
                 disks,
-                repeatCount,
-                killsLeader,
+                rejoin.repeatCount,
+                rejoin.killsLeader,
                 killsPair,
                 route,
                 outage.isZero() ? backlogCommandCount : 0,
@@ -107,7 +91,7 @@ final class RejoinCommand extends ScenarioCommand {
                 outage,
                 secondCrash,
                 quorum,
-                window,
-                timeout));
+                rejoin.window,
+                rejoin.timeout));
     }
 }

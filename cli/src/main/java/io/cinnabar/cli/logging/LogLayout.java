@@ -20,14 +20,29 @@ public final class LogLayout extends LayoutBase<ILoggingEvent> {
     /** Static, because Logback creates the layout at the first use of a logger, before or after flags are parsed. */
     private static volatile Selection selection = new Selection(LogFormat.TEXT, 0);
 
+    private static final InheritableThreadLocal<Boolean> IS_THREAD_MUTED = new InheritableThreadLocal<>();
+
     private final RepetitionLimiter limiter = new RepetitionLimiter();
 
     public static void selectFormat(LogFormat format, int replicaId) {
         selection = new Selection(format, replicaId);
     }
 
+    /** Drops the events of {@code task}, and of the threads that it creates. */
+    public static void runMuted(Runnable task) {
+        IS_THREAD_MUTED.set(true);
+        try {
+            task.run();
+        } finally {
+            IS_THREAD_MUTED.remove();
+        }
+    }
+
     @Override
     public String doLayout(ILoggingEvent event) {
+        if (IS_THREAD_MUTED.get() != null) {
+            return "";
+        }
         long suppressedCount = event.getLevel().isGreaterOrEqual(Level.WARN)
                 ? limiter.admitEvent(String.valueOf(event.getMessage()), event.getTimeStamp())
                 : 0;

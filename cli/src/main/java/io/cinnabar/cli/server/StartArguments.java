@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import picocli.CommandLine;
 
 /**
  * Parses the usual arguments of {@code cinnabar start} without picocli, whose class files are too old for the AOT cache
@@ -21,6 +22,7 @@ import java.util.Properties;
  */
 public final class StartArguments {
     private static final String EXIT_WITH_PARENT = "exit-with-parent";
+    private static final String STANDBY = "standby";
 
     /** Every option of {@link StartCommand}, since each may come from the environment. */
     static final List<String> KEYS = List.of(
@@ -41,6 +43,7 @@ public final class StartArguments {
             "runtime-directory",
             "assume-rollback",
             "log-format",
+            STANDBY,
             EXIT_WITH_PARENT);
 
     private StartArguments() {}
@@ -52,6 +55,7 @@ public final class StartArguments {
         }
         try {
             StartCommand command = new StartCommand();
+            command.arguments = List.of(arguments);
             command.replica = new ReplicaOptions();
             command.replica.directory = Path.of(arguments[1]);
             Map<String, String> values = readDefaults(command.replica.directory, environment);
@@ -63,6 +67,18 @@ public final class StartArguments {
         } catch (IOException | IllegalArgumentException e) {
             return Optional.empty();
         }
+    }
+
+    /** Parses {@code arguments} again, with the present content of the configuration file. */
+    static StartCommand parseAgain(List<String> arguments) {
+        return tryParse(arguments.toArray(String[]::new), System.getenv()).orElseGet(() -> {
+            StartCommand command = new StartCommand();
+            new CommandLine(command)
+                    .setExpandAtFiles(false)
+                    .setCaseInsensitiveEnumValuesAllowed(true)
+                    .parseArgs(arguments.subList(1, arguments.size()).toArray(String[]::new));
+            return command;
+        });
     }
 
     private static Map<String, String> readDefaults(Path directory, Map<String, String> environment)
@@ -103,7 +119,7 @@ public final class StartArguments {
         for (int index = 2; index < arguments.length; index++) {
             requireUsual(arguments[index].startsWith("--"));
             String key = arguments[index].substring(2);
-            boolean hasValue = !key.equals(EXIT_WITH_PARENT);
+            boolean hasValue = !key.equals(EXIT_WITH_PARENT) && !key.equals(STANDBY);
             requireUsual(!hasValue || (index + 1 < arguments.length && !arguments[index + 1].startsWith("-")));
             requireUsual(values.put(key, hasValue ? arguments[++index] : "true") == null);
         }
@@ -133,6 +149,10 @@ public final class StartArguments {
                 command.assumesRollback = Boolean.parseBoolean(value);
             }
             case "log-format" -> command.logFormat = LogFormat.valueOf(constantName);
+            case STANDBY -> {
+                requireUsual(value.equals("true"));
+                command.isStandby = true;
+            }
             case EXIT_WITH_PARENT -> {
                 requireUsual(value.equals("true"));
                 command.exitsWithParent = true;

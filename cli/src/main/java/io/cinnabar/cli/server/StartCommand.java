@@ -1,6 +1,7 @@
 package io.cinnabar.cli.server;
 
 import io.cinnabar.api.http.HttpSettings;
+import io.cinnabar.benchmark.scenario.TrainingRun;
 import io.cinnabar.cli.logging.LogFormat;
 import io.cinnabar.cli.logging.LogLayout;
 import io.cinnabar.cluster.ClusterConfiguration;
@@ -23,16 +24,18 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code cinnabar start}. */
 @Command(
@@ -102,23 +105,34 @@ public final class StartCommand implements Callable<Integer> {
     @Option(names = "--exit-with-parent", description = "Exit when standard input closes.")
     boolean exitsWithParent;
 
+    @Option(
+            names = "--standby",
+            description = "While another process runs this replica, get ready, and take over when that one ends.")
+    boolean isStandby;
+
+    /** Is null if {@link StartArguments} has parsed the arguments. */
+    @Spec
+    @Nullable
+    CommandSpec spec;
+
+    /** Is empty if picocli has parsed them. */
+    List<String> arguments = List.of();
+
     @Override
     public Integer call() throws IOException {
         prepareProcess();
         LogLayout.selectFormat(logFormat, replica.replicaId);
         AtomicReference<Server> started = new AtomicReference<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownServer(started.get()), "shutdown"));
-        Server server = startServer();
+        if (exitsWithParent) {
+            Thread.ofPlatform().name("parent-monitor").daemon().start(StartCommand::haltAtEndOfInput);
+        }
+        Server server = isStandby ? Standby.takeOver(createConfiguration(), this::reloadConfiguration) : startServer();
         started.set(server);
         server.startHttp(HttpSettings.DEFAULT);
 
         // The disk is consistent at every instant, so the process ends without freeing anything.
-        CompletableFuture<Void> halted = server.getFailure().thenRun(() -> haltProcess(ExitCode.SOFTWARE));
-        if (exitsWithParent) {
-            System.in.transferTo(OutputStream.nullOutputStream());
-            haltProcess(ExitCode.OK);
-        }
-        halted.join();
+        server.getFailure().thenRun(() -> haltProcess(ExitCode.SOFTWARE)).join();
         return ExitCode.SOFTWARE;
     }
 
@@ -133,6 +147,31 @@ public final class StartCommand implements Callable<Integer> {
     /** Starts the replica, and leaves the end of the process to the caller. */
     public Server startServer() throws IOException {
         return new Server(createConfiguration(), InventoryStateMachine::create);
+    }
+
+    /** Starts a replica of a {@link TrainingRun} in this process. */
+    public static Server startTrainingReplica(Path directory, RouteChoice route) throws IOException {
+        String[] arguments = {"start", directory.toString(), "--route", route.name()};
+        Server server =
+                StartArguments.tryParse(arguments, Map.of()).orElseThrow().startServer();
+        server.startHttp(HttpSettings.DEFAULT);
+        return server;
+    }
+
+    private ServerConfiguration reloadConfiguration() {
+        StartCommand current = StartArguments.parseAgain(
+                spec == null ? arguments : spec.commandLine().getParseResult().originalArgs());
+        LogLayout.selectFormat(current.logFormat, current.replica.replicaId);
+        return current.createConfiguration();
+    }
+
+    private static void haltAtEndOfInput() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+            haltProcess(ExitCode.OK);
+        } catch (IOException e) {
+            haltProcess(ExitCode.SOFTWARE);
+        }
     }
 
     /** {@code server} is null if the start has failed or not ended. */

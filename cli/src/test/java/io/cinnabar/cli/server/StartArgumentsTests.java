@@ -41,7 +41,7 @@ class StartArgumentsTests {
             strings = {
                 "",
                 "--exit-with-parent --state-memory-bytes 9000 --workers 5 --route REPLAY",
-                "--assume-rollback true --runtime-directory /run/cinnabar",
+                "--standby --assume-rollback true --runtime-directory /run/cinnabar",
                 "--scheduler sequential --log-format json --data-directory other --replica-id 3",
                 "--purge-interval-minutes 5 --checkpoint-log-bytes 1000 --log-retention-bytes 2000 --replicas a:1,b:2,c:3"
             })
@@ -53,6 +53,7 @@ class StartArgumentsTests {
                 .parseArgs(Arrays.copyOfRange(arguments, 1, arguments.length));
         assertThat(StartArguments.tryParse(arguments, Map.of()).orElseThrow())
                 .usingRecursiveComparison()
+                .ignoringFields("arguments", "spec")
                 .isEqualTo(expected);
     }
 

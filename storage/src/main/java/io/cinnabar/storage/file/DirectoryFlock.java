@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * An {@code flock} on a directory's own inode, which unlike a lock file cannot be deleted while the directory has files.
  * The JDK offers only {@code fcntl} locks, which need a descriptor that is open for writing.
  */
-final class DirectoryFlock implements DirectoryLock {
+public final class DirectoryFlock implements DirectoryLock {
     private static final int O_RDONLY_CLOEXEC = 0x80000;
-    private static final int LOCK_EX_NB = 2 | 4;
+    private static final int LOCK_EX = 2;
+    private static final int LOCK_NB = 4;
     private static final int LOCK_UN = 8;
+    private static final int EINTR = 4;
     private static final int EWOULDBLOCK = 11;
     private static final long ERRNO_OFFSET =
             Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno"));
@@ -39,6 +41,19 @@ final class DirectoryFlock implements DirectoryLock {
 
     /** Returns null if the lock is held. Where directories cannot be locked, as on NFS, the result excludes nobody. */
     static @Nullable DirectoryLock tryLock(Path directory) {
+        return lockDirectory(directory, LOCK_EX | LOCK_NB);
+    }
+
+    /** Blocks until no process holds the lock of {@code directory}, which another may take again at once. */
+    public static void waitUntilUnlocked(Path directory) {
+        DirectoryLock lock;
+        do {
+            lock = lockDirectory(directory, LOCK_EX);
+        } while (lock == null);
+        lock.close();
+    }
+
+    private static @Nullable DirectoryLock lockDirectory(Path directory, int operation) {
         if (!System.getProperty("os.name").equals("Linux")) {
             return () -> {};
         }
@@ -49,7 +64,7 @@ final class DirectoryFlock implements DirectoryLock {
             byte[] path = (directory + "\0").getBytes(Charset.forName(System.getProperty("sun.jnu.encoding")));
             MemorySegment nativePath = arena.allocate(path.length).copyFrom(MemorySegment.ofArray(path));
             descriptor = (int) OPEN.invokeExact(state, nativePath, O_RDONLY_CLOEXEC);
-            boolean isLocked = descriptor >= 0 && (int) FLOCK.invokeExact(state, descriptor, LOCK_EX_NB) == 0;
+            boolean isLocked = descriptor >= 0 && (int) FLOCK.invokeExact(state, descriptor, operation) == 0;
             errno = isLocked ? 0 : state.get(JAVA_INT, ERRNO_OFFSET);
         } catch (Throwable e) {
             throw new StorageException("lock of directory=%s failed: %s".formatted(directory, e), e);
@@ -58,7 +73,7 @@ final class DirectoryFlock implements DirectoryLock {
             throw new StorageException("open of directory=%s failed: errno=%d".formatted(directory, errno));
         }
         DirectoryFlock lock = new DirectoryFlock(descriptor);
-        if (errno == EWOULDBLOCK) {
+        if (errno == EWOULDBLOCK || errno == EINTR) {
             lock.close();
             return null;
         }

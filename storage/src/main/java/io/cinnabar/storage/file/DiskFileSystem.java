@@ -238,7 +238,7 @@ public final class DiskFileSystem implements FileSystem {
     }
 
     private StorageException createLockedError() {
-        return new StorageException("directory=%s is locked by another process".formatted(directory));
+        return new DirectoryLockedException(directory);
     }
 
     /** Where the file system has no birth times, the JDK reports the modification time, which is no identity. */

@@ -42,6 +42,9 @@ public record RuntimeDirectory(Path path) {
 
     /** Deletes the files of a replica that is not running, as a reboot does. */
     public void deleteFiles(Path dataDirectory) {
+        if (!Files.isDirectory(path)) {
+            return;
+        }
         try (DirectoryStream<Path> files =
                 Files.newDirectoryStream(path, NAME_PREFIX + "*" + formatNameSuffix(dataDirectory))) {
             for (Path file : files) {

@@ -82,6 +82,20 @@ public final class FaultCluster implements AutoCloseable {
                 .forEach(replicaId -> processes.getReplica(replicaId).kill());
     }
 
+    public void startStandbys(List<Integer> replicaIds) {
+        eventLog.accept("start standbys " + replicaIds);
+        replicaIds.forEach(
+                replicaId -> processes.getReplica(replicaId).startStandby("--workers", Integer.toString(replicaId)));
+    }
+
+    /** Kills the processes of {@code replicaIds}, so that their standbys take over. */
+    public void killBesideStandbys(List<Integer> replicaIds) {
+        eventLog.accept("kill beside standbys " + replicaIds);
+        replicaIds.forEach(this::checkExitStatus);
+        replicaIds.parallelStream()
+                .forEach(replicaId -> processes.getReplica(replicaId).killBesideStandby());
+    }
+
     public void pauseReplicas(List<Integer> replicaIds) {
         eventLog.accept("pause " + replicaIds);
         replicaIds.stream()

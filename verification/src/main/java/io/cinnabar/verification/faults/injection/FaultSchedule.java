@@ -37,10 +37,15 @@ public final class FaultSchedule {
         ROLLBACK_IN_PLACE,
         KILL_DURING_RECOVERY,
         INTERRUPT_REJOIN,
-        KILL_DURING_CHECKPOINT
+        KILL_DURING_CHECKPOINT,
+        TAKEOVER
     }
 
     private static final int MAX_CHECKPOINT_POLL_COUNT = 200;
+
+    /** A takeover then finds its standby starting, waiting or training. */
+    private static final int MAX_STANDBY_MILLIS = 12_000;
+
     private static final int EXTRA_REJOIN_FAULT_COUNT = 8;
 
     /** These restart their victims themselves, and may have used up the minority that can lose data. */
@@ -101,6 +106,7 @@ public final class FaultSchedule {
             case ROLLBACK_IN_PLACE -> rollBackData(minority, RestoreMethod.OVERWRITING_FILES);
             case KILL_DURING_RECOVERY -> interruptRecovery(minority);
             case KILL_DURING_CHECKPOINT -> killDuringCheckpoint(minority);
+            case TAKEOVER -> killBesideStandbys(random.nextInt(3) == 0 ? monitor.listReplicaIds() : minority);
         }
         rejoinStoppedReplicas(fault);
         cluster.recoverAll();
@@ -238,6 +244,17 @@ public final class FaultSchedule {
         }
         sleepUpTo(50);
         requireProgressAfter(() -> cluster.killReplicas(victims));
+    }
+
+    /** Half the time the processes are paused first, and their standbys must keep waiting. */
+    private void killBesideStandbys(List<Integer> victims) {
+        cluster.startStandbys(victims);
+        sleepUpTo(MAX_STANDBY_MILLIS);
+        if (random.nextBoolean()) {
+            cluster.pauseReplicas(victims);
+            sleepUpTo(3000);
+        }
+        requireProgressAfter(() -> cluster.killBesideStandbys(victims));
     }
 
     private void waitForStart(int replicaId) {
