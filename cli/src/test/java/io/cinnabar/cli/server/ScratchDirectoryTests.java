@@ -22,7 +22,8 @@ class ScratchDirectoryTests {
         try (ScratchDirectory first = new ScratchDirectory(parent);
                 ScratchDirectory second = new ScratchDirectory(parent)) {
             assertThat(parent.toFile().listFiles())
-                    .extracting(File::toPath).containsOnly(other, first.getPath(), second.getPath());
+                    .extracting(File::toPath)
+                    .containsOnly(other, first.getPath(), second.getPath());
         }
 
         assertThat(parent.toFile().listFiles()).containsOnly(other.toFile());
