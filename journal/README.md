@@ -18,6 +18,9 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 
 - [Restart rules](restart-rules.md)
 - [Restored and re-owned disks](restored-disks.md)
+- [Merging the remaining disks offline](salvage.md)
+- [Established log time](established-log-time.md)
+- [Membership: the model](membership.md)
 - [The skip point](skip-point.md)
 - [Failover and log time](failover-and-log-time.md)
 - [Log format and write path](log-format.md)
