@@ -10,11 +10,12 @@ date=2040-03-01
 departure=/v1/departures/$train/$date
 
 # send_request METHOD PATH [BODY]: prints the response. curl repeats a 503 with the same key, so it applies once.
+# The key expires in 10 minutes, after which the cluster keeps no record of it.
 send_request() {
   curl --silent --show-error --fail-with-body --retry 5 --retry-connrefused --request "$1" "$url$2" \
     --header "Authorization: Bearer ${CINNABAR_TOKEN:-}" \
     --header 'Content-Type: application/json' \
-    --header "Idempotency-Key: $(od -An -N16 -tx1 /dev/urandom | tr -d ' \n')" \
+    --header "Idempotency-Key: cinnabar-until-$(($(date +%s) + 600))-$(od -An -N16 -tx1 /dev/urandom | tr -d ' \n')" \
     ${3:+--data "$3"} | jq --slurp last
 }
 

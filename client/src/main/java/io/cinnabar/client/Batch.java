@@ -27,6 +27,9 @@ final class Batch implements Comparable<Batch> {
     /** A smaller change in the estimate of log time does not explain a missed deadline. */
     private static final long MIN_CORRECTION_MILLIS = 100;
 
+    private static final String EXPIRED_ID_DETAIL =
+            "the timed id has expired in log time, or expires over 48 hours later; if it is new, check this machine's clock";
+
     final FrameType type;
     final int pinnedReplicaId;
     final byte[] payload;
@@ -248,12 +251,15 @@ final class Batch implements Comparable<Batch> {
 
     /** The attempt that brought {@code code} was not applied, but that says nothing about the other attempts. */
     private CinnabarException createFailure(ResultCode code) {
+        if (code == ResultCode.ID_EXPIRED) {
+            return new CinnabarException(Reason.ID_EXPIRED, true, lastRefusal, EXPIRED_ID_DETAIL);
+        }
         Reason reason = switch (code) {
             case DEADLINE_EXCEEDED -> Reason.DEADLINE_EXCEEDED;
             case DEADLINE_TOO_FAR -> Reason.DEADLINE_TOO_FAR;
             case REQUEST_ID_REUSED -> Reason.REQUEST_ID_REUSED;
             case RESULT_STORE_FULL -> Reason.RESULT_STORE_FULL;
-            case EXECUTED -> throw new IllegalArgumentException("code=EXECUTED is not a failure");
+            case EXECUTED, ID_EXPIRED -> throw new IllegalArgumentException("unexpected code=" + code);
         };
         return new CinnabarException(
                 reason, changesState && unresolvedAttemptCount > 1, lastRefusal, "the cluster refused the command");

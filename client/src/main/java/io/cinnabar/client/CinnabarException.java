@@ -37,7 +37,9 @@ public final class CinnabarException extends RuntimeException {
         /** The departure has no room for another stored result until earlier ones expire. */
         RESULT_STORE_FULL,
         /** The state is at its memory limit, so commands that add to it are refused. */
-        MEMORY_FULL
+        MEMORY_FULL,
+        /** A timed request id or booking id has expired, or expires too late. An earlier call may have been applied. */
+        ID_EXPIRED
     }
 
     private final Reason reason;

@@ -144,7 +144,10 @@ final class RouterTests {
     }
 
     @ParameterizedTest
-    @EnumSource(value = ResultCode.class, mode = EnumSource.Mode.EXCLUDE, names = "EXECUTED")
+    @EnumSource(
+            value = ResultCode.class,
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"EXECUTED", "ID_EXPIRED"})
     void refusalByTheLogIsNotAppliedOnlyIfEveryEarlierAttemptWasRefused(ResultCode code) {
         CompletableFuture<String> certain = fixture.submit(true);
         fixture.refuse(fixture.takeRequest(), Refusal.OVERLOADED);
@@ -155,6 +158,13 @@ final class RouterTests {
         fixture.closeConnection(fixture.takeRequest().endpoint());
         fixture.answer(fixture.takeRequest(), code);
         assertFailure(uncertain, Reason.valueOf(code.name()), true);
+    }
+
+    @Test
+    void anExpiredIdHasAnUnknownOutcomeOnItsFirstAttempt() {
+        CompletableFuture<String> command = fixture.submit(true);
+        fixture.answer(fixture.takeRequest(), ResultCode.ID_EXPIRED);
+        assertFailure(command, Reason.ID_EXPIRED, true);
     }
 
     @ParameterizedTest

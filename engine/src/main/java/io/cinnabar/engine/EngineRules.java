@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
  * @param convertsResults long-lived results of earlier versions get the retention that the result policy states
  * @param storesFingerprintExtensions a result is stored with all 64 bits of a fingerprint that has them
  * @param recordsEvents changes emit events, and a state machine stores the caller's name
+ * @param hasTimedIds a timed id is refused outside its window, and its records end with that window
  */
 public record EngineRules(
         boolean hasPackedDeadlines,
@@ -20,7 +21,8 @@ public record EngineRules(
         boolean restoresImageReserve,
         boolean convertsResults,
         boolean storesFingerprintExtensions,
-        boolean recordsEvents) {
+        boolean recordsEvents,
+        boolean hasTimedIds) {
     private static final EngineRules[] BY_VERSION = IntStream.rangeClosed(FormatVersion.V1, FormatVersion.CURRENT)
             .mapToObj(EngineRules::resolveRules)
             .toArray(EngineRules[]::new);
@@ -41,6 +43,7 @@ public record EngineRules(
                 /* restoresImageReserve= */ version >= FormatVersion.V5,
                 /* convertsResults= */ version >= FormatVersion.V5,
                 /* storesFingerprintExtensions= */ version >= FormatVersion.V7,
-                /* recordsEvents= */ version >= FormatVersion.V7);
+                /* recordsEvents= */ version >= FormatVersion.V7,
+                /* hasTimedIds= */ version >= FormatVersion.V7);
     }
 }

@@ -39,7 +39,7 @@ public final class BookingFlow {
 
             // Two seats of the first class in the definition, from stop 0 to stop 2.
             LineRequest line = new LineRequest.BestAvailable(departure, 0, 2, 0, 2);
-            Receipt hold = requireAccepted(client.submit(new Command.Hold(BookingId.createRandom(), List.of(line)))
+            Receipt hold = requireAccepted(client.submit(new Command.Hold(BookingId.createTimed(), List.of(line)))
                     .join());
             out.println("Held " + hold.addedLines().getFirst().seats());
 

@@ -3,6 +3,7 @@ package io.cinnabar.inventory;
 import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.BookingHistory;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +62,29 @@ final class AfterSaleCommands {
         if (cause == null) {
             workspace.writer.writeWithDetails(0, 0);
         }
-        if (cause == Cause.BOOKING_NOT_FOUND && workspace.findOutcome() == BookingHistory.Outcome.ENDED) {
+        if (cause == Cause.BOOKING_NOT_FOUND && hasBookingEnded()) {
             // The receipt of a draft without lines says CANCELLED.
             booking.reset(request.idHigh, request.idLow);
             cause = null;
         }
         return cause;
+    }
+
+    private boolean hasBookingEnded() {
+        BookingHistory.Outcome outcome = workspace.findOutcome();
+        return outcome == BookingHistory.Outcome.UNKNOWN
+                ? hasIssuedReference() && workspace.history.hasEndedWithoutRecord(booking, request.referenceKeyCount)
+                : outcome == BookingHistory.Outcome.ENDED;
+    }
+
+    /** A reference that a caller builds from an id and a departure declares all coaches, and may name a wrong departure. */
+    private boolean hasIssuedReference() {
+        for (int keyIndex = 0; keyIndex < request.referenceKeyCount; keyIndex++) {
+            if (Parts.toCoachMask(request.getPartMask(keyIndex)) == Parts.ALL_COACHES) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private @Nullable Cause readBookingWithSelectedLines() {

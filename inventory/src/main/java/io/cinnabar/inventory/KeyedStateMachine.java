@@ -198,6 +198,9 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (isSharedIdLookup(array, offset, context)) {
             return answerSharedIdLookup(array, offset, context, result);
         }
+        if (DeduplicatingStateMachine.hasTimedRequestId(array, offset, context)) {
+            return false; // An applied request would have a stored result.
+        }
         CommandContext commandContext = new CommandContext(context);
         if (usesKeyRecords(array, offset, context)) {
             return answerFromKeyRecords(array, offset, commandContext, result);
@@ -232,6 +235,17 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                 KeyedCommand.hasExtension(array[bodyOffset])
                         ? Bytes.getInt(array, bodyOffset + KeyedCommand.EXTENSION_OFFSET)
                         : 0);
+    }
+
+    @Override
+    @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
+    public long getCreatedIdHigh(byte[] array, int offset) {
+        if (isKeyed(array, offset)) {
+            return hasCommand(array, offset) ? getCreatedIdHigh(array, getContentOffset(array, offset)) : 0;
+        }
+        int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
+        boolean isSale = array[bodyOffset] == Opcode.HOLD.ordinal() || array[bodyOffset] == Opcode.BUY.ordinal();
+        return isSale ? Bytes.getLong(array, bodyOffset + 1) : 0;
     }
 
     @Override
@@ -344,8 +358,13 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     private static boolean usesKeyRecords(byte[] array, int keyedOffset, ExecutionContext context) {
-        return Rules.forEntry(context).recordsRequestKeys()
-                && getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET);
+        return Rules.forEntry(context).recordsRequestKeys() && hasOpaqueKey(array, keyedOffset, context);
+    }
+
+    /** Returns whether the caller chose the request id, and may repeat it at any later time. */
+    private static boolean hasOpaqueKey(byte[] array, int keyedOffset, ExecutionContext context) {
+        return getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET)
+                && !DeduplicatingStateMachine.hasTimedRequestId(array, keyedOffset, context);
     }
 
     private KeyUse findKeyUse(byte[] array, int keyedOffset, ExecutionContext context) {
@@ -475,7 +494,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     private boolean leavesUsedId(byte[] array, int keyedOffset, ExecutionContext context) {
         return Rules.forEntry(context).recordsUnguardedRequests()
-                && getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET)
+                && hasOpaqueKey(array, keyedOffset, context)
                 && KeyRetention.select(describer.getRequest(), true).isUnguarded();
     }
 

@@ -15,7 +15,13 @@ public enum ResultCode {
     REQUEST_ID_REUSED,
 
     /** The home segment's partition cannot store another result until earlier deadlines pass. */
-    RESULT_STORE_FULL;
+    RESULT_STORE_FULL,
+
+    /**
+     * No result is stored, and the request id or the id that the command creates is {@link TimedIds#isOutsideWindow outside
+     * its window}. An earlier attempt may have taken effect.
+     */
+    ID_EXPIRED;
 
     public static final long MAX_DEADLINE_MILLIS = 15 * 60 * 1000;
 

@@ -182,6 +182,7 @@ final class BatchingSubmitter {
             case EXECUTED -> {}
             case DEADLINE_EXCEEDED, DEADLINE_TOO_FAR -> throw new ProblemException(ProblemType.DEADLINE_EXCEEDED);
             case REQUEST_ID_REUSED -> throw new ProblemException(ProblemType.IDEMPOTENCY_KEY_REUSED);
+            case ID_EXPIRED -> throw new ProblemException(ProblemType.KEY_EXPIRED);
             case RESULT_STORE_FULL -> throw new ProblemException(ProblemType.RESULT_STORE_FULL);
         }
     }

@@ -4,6 +4,8 @@ import static io.cinnabar.api.endpoint.Results.toResponse;
 import static io.cinnabar.api.http.Json.requireField;
 import static java.util.Objects.requireNonNullElse;
 
+import io.cinnabar.api.http.ProblemException;
+import io.cinnabar.api.http.ProblemType;
 import io.cinnabar.api.http.Request;
 import io.cinnabar.api.http.Response;
 import io.cinnabar.api.http.Route;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -194,18 +197,33 @@ final class BookingEndpoints {
     private static CompletableFuture<Response> holdSeats(NamedInventory inventory, Request request, UUID requestId) {
         HoldBody body = request.parseBody(HoldBody.class);
         request.memory().reserve(estimateReceiptBytes(body.lines(), 1));
-        return inventory
-                .hold(getBookingId(body.id(), requestId), body.lines(), getHoldMillis(body.holdMillis()), requestId)
-                .thenApply(BookingEndpoints::toCreatedResponse);
+        BookingId id = getBookingId(body.id(), requestId);
+        return respondToSale(inventory.hold(id, body.lines(), getHoldMillis(body.holdMillis()), requestId), id);
     }
 
     private static CompletableFuture<Response> buySeats(NamedInventory inventory, Request request, UUID requestId) {
         BuyBody body = request.parseBody(BuyBody.class);
         request.memory().reserve(estimateReceiptBytes(body.lines(), 1));
         byte[] details = requireNonNullElse(body.details(), NO_DETAILS);
-        return inventory
-                .buy(getBookingId(body.id(), requestId), body.lines(), details, requestId)
-                .thenApply(BookingEndpoints::toCreatedResponse);
+        BookingId id = getBookingId(body.id(), requestId);
+        return respondToSale(inventory.buy(id, body.lines(), details, requestId), id);
+    }
+
+    /** A caller whose key has expired may not know the booking's id, which it needs to learn the outcome. */
+    private static CompletableFuture<Response> respondToSale(
+            CompletableFuture<NamedResult<NamedReceipt>> sale, BookingId id) {
+        return sale.handle((result, failure) -> {
+            if (failure == null) {
+                return toCreatedResponse(result);
+            }
+            if (ProblemException.hasType(failure, ProblemType.KEY_EXPIRED)) {
+                throw new ProblemException(
+                        ProblemType.KEY_EXPIRED,
+                        "the timed key or id is outside its window; an earlier attempt may have created the booking with id="
+                                + id);
+            }
+            throw failure instanceof CompletionException wrapped ? wrapped : new CompletionException(failure);
+        });
     }
 
     private static CompletableFuture<Response> exchangeLines(

@@ -6,6 +6,7 @@ import io.cinnabar.api.http.Request;
 import io.cinnabar.api.http.Response;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.transport.security.TokenFormat;
@@ -85,7 +86,7 @@ final class IdempotencyKeys {
         }
         String scope = getScope(token, key);
         String canonicalKey = key.getCanonicalSpelling();
-        UUID requestId = computeRequestId(scope, canonicalKey);
+        UUID requestId = computeRequestId(key, scope, canonicalKey);
         Supplier<CompletableFuture<Response>> currentCall = () -> command.run(inventory, requestId);
         Supplier<CompletableFuture<Response>> call = currentCall;
         if (!scope.isEmpty() && (hasFormerTokens || TokenFormat.followsPlainCluster(token))) {
@@ -93,7 +94,7 @@ final class IdempotencyKeys {
             for (String formerKey : Stream.concat(Stream.of(canonicalKey), key.listFormerSpellings().stream())
                     .toList()) {
                 Supplier<CompletableFuture<Response>> laterCall = call;
-                UUID formerId = computeRequestId("", formerKey);
+                UUID formerId = computeRequestId(key, "", formerKey);
                 // The record may be another application's, so one in the caller's own scope takes precedence.
                 call = () -> runIfRecorded(
                         formerId,
@@ -106,14 +107,16 @@ final class IdempotencyKeys {
         }
         for (String formerKey : key.listFormerSpellings()) {
             Supplier<CompletableFuture<Response>> canonicalCall = call;
-            UUID formerId = computeRequestId(scope, formerKey);
+            UUID formerId = computeRequestId(key, scope, formerKey);
+            Supplier<CompletableFuture<Response>> formerCall = () -> command.run(inventory, formerId);
+            // The lookup ignores the result of another request, which in the caller's own scope refuses this one.
             call = () -> runIfRecorded(
                     formerId,
                     inventory,
                     items,
                     command,
-                    response -> response,
-                    () -> runIfUsed(formerId, saleDepartures, () -> command.run(inventory, formerId), canonicalCall));
+                    response -> runIfUsed(formerId, List::of, formerCall, () -> response),
+                    () -> runIfUsed(formerId, saleDepartures, formerCall, canonicalCall));
         }
         return runExclusively(requestId, call);
     }
@@ -175,16 +178,21 @@ final class IdempotencyKeys {
         return values.isEmpty() ? null : IdempotencyKey.parseHeader(values);
     }
 
-    private static UUID computeRequestId(String scope, String key) {
-        ByteBuffer hash = ByteBuffer.wrap(computeHash(scope + "\n" + key));
-        return new UUID(hash.getLong(), hash.getLong());
+    private static UUID computeRequestId(IdempotencyKey key, String scope, String spelling) {
+        ByteBuffer hash = ByteBuffer.wrap(computeHash(scope + "\n" + spelling));
+        return key.createRequestId(hash.getLong(), hash.getLong());
     }
 
     /** Returns the request id of one of several commands in a request. That of the first is the request's own. */
     static @Nullable UUID deriveItemId(@Nullable UUID requestId, int index) {
-        return requestId == null
-                ? null
-                : new UUID(requestId.getMostSignificantBits() + index, requestId.getLeastSignificantBits());
+        if (requestId == null) {
+            return null;
+        }
+        long high = requestId.getMostSignificantBits();
+        long low = requestId.getLeastSignificantBits();
+        return TimedIds.isTimed(high)
+                ? new UUID(high, low + index)
+                : new UUID(TimedIds.toOpaqueHigh(high + index), low);
     }
 
     /** Runs {@code command} unless this replica is already running one with {@code requestId}. */

@@ -16,6 +16,7 @@ public enum ProblemType {
     BODY_TOO_LARGE(413, "the body exceeds the operation's limit"),
     UNSUPPORTED_MEDIA_TYPE(415, "the Content-Type must be application/json"),
     IDEMPOTENCY_KEY_REUSED(422, "the Idempotency-Key belongs to a different request"),
+    KEY_EXPIRED(422, "the timed key or id has expired, or expires over 48 hours from now"),
     HEADER_TOO_LARGE(431, "the request line or the header exceeds its limit"),
     INTERNAL_ERROR(500, "the replica failed to process the request"),
     RECOVERING(503, "the replica is catching up"),
@@ -81,7 +82,7 @@ public enum ProblemType {
     }
 
     boolean isOutcomeUnknown() {
-        return this == OUTCOME_UNKNOWN || this == REQUEST_IN_PROGRESS || this == INTERNAL_ERROR;
+        return this == OUTCOME_UNKNOWN || this == REQUEST_IN_PROGRESS || this == INTERNAL_ERROR || this == KEY_EXPIRED;
     }
 
     boolean isRetryable() {

@@ -491,7 +491,7 @@ components:
       name: Idempotency-Key
       in: header
       required: true
-      description: 1 to 255 printable ASCII characters, preferably a UUID, optionally in double quotes. Unless it is a random UUID, it is scoped to the token's name.
+      description: 1 to 255 printable ASCII characters, optionally in double quotes. Prefer the timed form `cinnabar-until-SECONDS-TEXT`, which expires at that Unix time, at most 48 hours ahead. Unless it is a random UUID, it is scoped to the token's name.
       schema: {type: string, minLength: 1, maxLength: 257}
     OptionalKey:
       name: Idempotency-Key
@@ -1115,6 +1115,8 @@ components:
           description: "415: the Content-Type must be application/json"
         - const: urn:cinnabar:problem:idempotency-key-reused
           description: "422: the Idempotency-Key belongs to a different request"
+        - const: urn:cinnabar:problem:key-expired
+          description: "422: the timed key or id has expired, or expires over 48 hours from now"
         - const: urn:cinnabar:problem:stop-not-found
           description: "422: the departure has no such stop"
         - const: urn:cinnabar:problem:pickup-not-allowed

@@ -254,7 +254,7 @@ class KeyScopeTests implements OperationSubmitter {
                 CompletableFuture.failedFuture(new ProblemException(ProblemType.IDEMPOTENCY_KEY_REUSED));
             case DEADLINE_EXCEEDED ->
                 CompletableFuture.failedFuture(new ProblemException(ProblemType.DEADLINE_EXCEEDED));
-            case DEADLINE_TOO_FAR, RESULT_STORE_FULL -> throw new AssertionError("unexpected result code");
+            case DEADLINE_TOO_FAR, ID_EXPIRED, RESULT_STORE_FULL -> throw new AssertionError("unexpected result code");
         };
     }
 

@@ -1,5 +1,6 @@
 package io.cinnabar.benchmark.load;
 
+import io.cinnabar.benchmark.metrics.EpochClock;
 import io.cinnabar.benchmark.system.InProcessInventory;
 import io.cinnabar.benchmark.workload.PlannedCommand;
 import io.cinnabar.benchmark.workload.Seller;
@@ -61,7 +62,7 @@ public final class PreloadEstimator {
                     break;
                 }
                 for (long end = count + stepSize; count < end; count++) {
-                    PlannedCommand planned = seller.planPreloadCommand(0);
+                    PlannedCommand planned = seller.planPreloadCommand(logTime * EpochClock.NANOS_PER_MILLI);
                     seller.applyResult(planned, inventory.execute(planned.command(), logTime), 0);
                 }
             }

@@ -26,15 +26,17 @@ public record SteadyLoad(String name, Duration duration, Duration period) implem
         long startNanos = run.getWarmUpEndNanos();
         long endNanos = startNanos + duration.toNanos();
         List<Report> rows = new ArrayList<>();
+        GrowthMeter growthMeter = new GrowthMeter(run, endNanos - duration.toNanos() / 3);
         for (long nanos = startNanos; nanos < endNanos; nanos += period.toNanos()) {
             long periodEndNanos = Math.min(endNanos, nanos + period.toNanos());
+            growthMeter.sampleUntil(periodEndNanos);
             Report row = new Report().put("seconds", EpochClock.toSeconds(periodEndNanos - startNanos));
             rows.add(row.putAll(describePeriod(run, run.waitForWindow(nanos, periodEndNanos))));
             run.log("%s", row.getFields());
         }
         return new Measurement(
                 run.waitForWindow(startNanos, endNanos),
-                cpuMeter.describeUsage().putRows("periods", rows));
+                cpuMeter.describeUsage().putAll(growthMeter.describeGrowth()).putRows("periods", rows));
     }
 
     private static Report describePeriod(BenchmarkRun run, Window window) {

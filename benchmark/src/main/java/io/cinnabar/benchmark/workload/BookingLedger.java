@@ -7,7 +7,7 @@ import org.agrona.collections.IntArrayList;
 /**
  * The bookings of one {@link Seller}, in primitive arrays that the garbage collector need not trace.
  *
- * <p>A slot is five words: a header (state, party size, line count, generation), three departure indexes, and three
+ * <p>A slot is five words: a header (state, party size, line count, whether it began as a hold, generation, expiry of its id), three departure indexes, and three
  * {@linkplain PackedLine lines}. Only the seller's thread writes. Headers are published with release semantics, so
  * another thread has read a consistent slot if the header is the same before and after.
  */
@@ -20,10 +20,14 @@ final class BookingLedger {
     private static final int SLOT_WORD_COUNT = 2 + WorkloadSettings.MAX_LINE_COUNT;
     private static final int CHUNK_BITS = 16;
     private static final int MAX_CHUNK_COUNT = 4096;
-    private static final int FIELD_MASK = 0xFF;
-    private static final int PARTY_SIZE_SHIFT = 8;
-    private static final int LINE_COUNT_SHIFT = 16;
-    private static final int GENERATION_SHIFT = 32;
+    private static final int STATE_MASK = 3;
+    private static final int PARTY_SIZE_SHIFT = 2;
+    private static final int PARTY_SIZE_MASK = 7;
+    private static final int LINE_COUNT_SHIFT = 5;
+    private static final int LINE_COUNT_MASK = 3;
+    private static final int HOLD_FLAG = 1 << 7;
+    private static final int GENERATION_SHIFT = 8;
+    private static final int EXPIRY_SHIFT = 32;
 
     private final long[][] chunks = new long[MAX_CHUNK_COUNT][];
     private final IntArrayList freeSlots = new IntArrayList();
@@ -43,33 +47,42 @@ final class BookingLedger {
     }
 
     static State getState(long header) {
-        return State.VALUES[(int) header & FIELD_MASK];
+        return State.VALUES[(int) header & STATE_MASK];
     }
 
     static int getPartySize(long header) {
-        return ((int) header >>> PARTY_SIZE_SHIFT) & FIELD_MASK;
+        return ((int) header >>> PARTY_SIZE_SHIFT) & PARTY_SIZE_MASK;
     }
 
     static int getLineCount(long header) {
-        return ((int) header >>> LINE_COUNT_SHIFT) & FIELD_MASK;
+        return ((int) header >>> LINE_COUNT_SHIFT) & LINE_COUNT_MASK;
     }
 
     /** Returns how often the slot has been freed, which makes the id of each booking in it unique. */
     static int getGeneration(long header) {
-        return (int) (header >>> GENERATION_SHIFT);
+        return (int) header >>> GENERATION_SHIFT;
     }
 
-    int allocateSlot(int partySize, int lineCount) {
+    /** Returns when the booking's id expires, or 0 if it is opaque. */
+    static long getIdExpirySeconds(long header) {
+        return header >>> EXPIRY_SHIFT;
+    }
+
+    static int getPurchasedVersion(long header) {
+        return (header & HOLD_FLAG) != 0 ? 2 : 1;
+    }
+
+    int allocateSlot(int partySize, int lineCount, boolean isHold, long idExpirySeconds) {
         int slot = freeSlots.isEmpty() ? appendSlot() : freeSlots.removeAt(freeSlots.size() - 1);
-        int shape = (partySize << PARTY_SIZE_SHIFT) | (lineCount << LINE_COUNT_SHIFT);
-        setHeader(slot, getHeader(slot) | shape | State.PENDING.ordinal());
+        int shape = (partySize << PARTY_SIZE_SHIFT) | (lineCount << LINE_COUNT_SHIFT) | (isHold ? HOLD_FLAG : 0);
+        setHeader(slot, getHeader(slot) | (idExpirySeconds << EXPIRY_SHIFT) | shape | State.PENDING.ordinal());
         VarHandle.storeStoreFence(); // The header changes before the other words do.
         getChunk(slot)[getOffset(slot) + 1] = 0;
         return slot;
     }
 
     void freeSlot(int slot) {
-        setHeader(slot, (getGeneration(getHeader(slot)) + 1L) << GENERATION_SHIFT);
+        setHeader(slot, Integer.toUnsignedLong((getGeneration(getHeader(slot)) + 1) << GENERATION_SHIFT));
         freeSlots.addInt(slot);
     }
 
@@ -82,7 +95,7 @@ final class BookingLedger {
     }
 
     void setState(int slot, State state) {
-        setHeader(slot, (getHeader(slot) & ~FIELD_MASK) | state.ordinal());
+        setHeader(slot, (getHeader(slot) & ~STATE_MASK) | state.ordinal());
     }
 
     /** Returns the departure of a line; that of line 0 is the booking's home. */

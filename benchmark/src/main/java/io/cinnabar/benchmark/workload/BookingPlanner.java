@@ -47,7 +47,8 @@ final class BookingPlanner {
     PlannedCommand planBooking(Kind kind, Source source, long nowNanos) {
         int partySize = 1 + random.nextInt(WorkloadSettings.MAX_PARTY_SIZE);
         int lineCount = random.nextDouble() < workload.getSettings().multiTrainShare() ? random.nextInt(2, 4) : 1;
-        int slot = ledger.allocateSlot(partySize, lineCount);
+        int slot = ledger.allocateSlot(
+                partySize, lineCount, kind != Kind.BUY, workload.getSettings().computeIdExpirySeconds(nowNanos));
         boolean isNamed = kind != Kind.BEST_AVAILABLE_HOLD;
         boolean areSeatsFree = true;
         LineRequest[] lines = new LineRequest[lineCount];

@@ -75,7 +75,7 @@ public final class ManifestAudit {
 
     private void matchWithLedger(int departure, Booking booking) {
         BookingId id = booking.reference().id();
-        BookingKey key = BookingKey.fromId(id);
+        BookingKey key = BookingKey.fromId(id, workload.getSettings().seed());
         if (booking.status() != BookingStatus.PURCHASED || !mayBePurchased(key, id)) {
             addViolation(id, "is %s, but should not exist".formatted(booking.status()));
             return;

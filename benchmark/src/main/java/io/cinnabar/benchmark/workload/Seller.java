@@ -28,6 +28,7 @@ public final class Seller {
     private static final int HOLD_PERCENT = 40;
     private static final int PURCHASE_PERCENT = 28;
     private static final int RELEASE_PERCENT = 4;
+    private static final int HOLD_VERSION = 1;
     private static final int MAX_CANCELLATION_DRAW_COUNT = 64;
     private static final long HOLD_NANOS = WorkloadSettings.HOLD_DURATION.toNanos();
 
@@ -152,8 +153,12 @@ public final class Seller {
             if (slot != CancellableBookings.NO_SLOT) {
                 addDueCancellations(departure, -1);
                 ledger.setState(slot, State.UNCERTAIN);
-                BookingReference reference = workload.createReference(sellerIndex, slot, ledger.getHeader(slot));
-                return new PlannedCommand(Kind.CANCELLATION, new Command.Cancel(reference), slot, true, 0);
+                long header = ledger.getHeader(slot);
+                Command.Cancel cancel = new Command.Cancel(
+                        workload.createReference(sellerIndex, slot, header),
+                        BookingLedger.getPurchasedVersion(header),
+                        Command.ALL_LINES);
+                return new PlannedCommand(Kind.CANCELLATION, cancel, slot, true, 0);
             }
         }
         return null;
@@ -210,11 +215,11 @@ public final class Seller {
         int fate = random.nextInt(HOLD_PERCENT);
         if (fate < PURCHASE_PERCENT) {
             byte[] details = workload.createDetails(reference.id(), BookingLedger.getPartySize(ledger.getHeader(slot)));
-            Command.Purchase purchase = new Command.Purchase(reference, details);
+            Command.Purchase purchase = new Command.Purchase(reference, HOLD_VERSION, details);
             followUps.add(new PlannedCommand(Kind.PURCHASE, purchase, slot, true, hold.holdNanos()));
         } else if (fate < PURCHASE_PERCENT + RELEASE_PERCENT) {
-            followUps.add(
-                    new PlannedCommand(Kind.RELEASE, new Command.Release(reference), slot, true, hold.holdNanos()));
+            followUps.add(new PlannedCommand(
+                    Kind.RELEASE, new Command.Release(reference, HOLD_VERSION), slot, true, hold.holdNanos()));
         } else {
             scheduleExpiry(slot, nowNanos);
         }

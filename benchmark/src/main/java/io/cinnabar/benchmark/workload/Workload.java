@@ -135,7 +135,8 @@ public final class Workload {
     }
 
     BookingId getBookingId(int sellerIndex, int slot, long header) {
-        return new BookingKey(sellerIndex, slot, BookingLedger.getGeneration(header)).toId(settings.seed());
+        return new BookingKey(sellerIndex, slot, BookingLedger.getGeneration(header))
+                .toId(settings.seed(), BookingLedger.getIdExpirySeconds(header));
     }
 
     byte[] createDetails(BookingId id, int partySize) {

@@ -1,5 +1,7 @@
 package io.cinnabar.benchmark.workload;
 
+import io.cinnabar.benchmark.metrics.EpochClock;
+import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.Limits;
 import java.time.Duration;
 
@@ -11,6 +13,7 @@ import java.time.Duration;
  * @param multiTrainShare the share of bookings that span 2 or 3 trains
  * @param hotTrainShare the share of commands for the timetable's first train, or 0 if that train is like any other
  * @param hotSetPeriod how often the popularity ranks move to other departures, or zero for never
+ * @param idLifetime of booking ids and idempotency keys, or zero for opaque ones
  * @param shardIndex which of {@code shardCount} generators this is; each owns some departures and their bookings
  */
 public record WorkloadSettings(
@@ -20,6 +23,7 @@ public record WorkloadSettings(
         double multiTrainShare,
         double hotTrainShare,
         Duration hotSetPeriod,
+        Duration idLifetime,
         int shardIndex,
         int shardCount) {
     public static final long STANDARD_STATE_BYTES = 2_000_000_000L;
@@ -39,6 +43,8 @@ public record WorkloadSettings(
         checkRange("skew", skew, 0, 2);
         checkRange("multiTrainShare", multiTrainShare, 0, 1);
         checkRange("hotTrainShare", hotTrainShare, 0, 1);
+        checkRange(
+                "idLifetimeSeconds", (double) idLifetime.toSeconds(), 0, (int) TimedIds.MAX_LIFETIME.toSeconds() / 2);
         checkRange("shardIndex", shardIndex, 0, shardCount - 1);
     }
 
@@ -50,6 +56,7 @@ public record WorkloadSettings(
                 STANDARD_MULTI_TRAIN_SHARE,
                 0,
                 Duration.ZERO,
+                TimedIds.DEFAULT_LIFETIME,
                 0,
                 1);
     }
@@ -67,7 +74,13 @@ public record WorkloadSettings(
     }
 
     public WorkloadSettings withoutShardsOrHotTrain() {
-        return new WorkloadSettings(seed, detailsBytesPerTicket, skew, multiTrainShare, 0, hotSetPeriod, 0, 1);
+        return new WorkloadSettings(
+                seed, detailsBytesPerTicket, skew, multiTrainShare, 0, hotSetPeriod, idLifetime, 0, 1);
+    }
+
+    /** Returns when an id that is created at {@code epochNanos} expires, or 0 if ids are opaque. */
+    public long computeIdExpirySeconds(long epochNanos) {
+        return idLifetime.isZero() ? 0 : Math.ceilDiv(epochNanos + idLifetime.toNanos(), EpochClock.NANOS_PER_SECOND);
     }
 
     public int getMeanDetailsLength() {

@@ -2,6 +2,7 @@ package io.cinnabar.cli.bench;
 
 import io.cinnabar.benchmark.workload.GeneratedTimetable;
 import io.cinnabar.benchmark.workload.WorkloadSettings;
+import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +56,13 @@ final class WorkloadOptions {
             description = "How often the popular departures change; 0 for never.")
     Duration hotSetPeriod = Duration.ZERO;
 
+    @Option(
+            names = "--id-lifetime",
+            converter = Quantities.Time.class,
+            defaultValue = "70s",
+            description = "Of the timed booking ids and idempotency keys; 0 for opaque ones.")
+    Duration idLifetime = TimedIds.DEFAULT_LIFETIME;
+
     WorkloadSettings createSettings(double defaultHotTrainShare, int shardIndex, int shardCount) {
         return new WorkloadSettings(
                 seed,
@@ -65,6 +73,7 @@ final class WorkloadOptions {
                 multiTrainShare,
                 hotTrainShare == null ? defaultHotTrainShare : hotTrainShare,
                 hotSetPeriod,
+                idLifetime,
                 shardIndex,
                 shardCount);
     }

@@ -5,6 +5,7 @@ import io.cinnabar.cli.support.UuidConverter;
 import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.TimedIds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
@@ -15,6 +16,8 @@ import picocli.CommandLine.Option;
 abstract class InventoryCommand extends ClientCommand {
     /** The least time for which a command can be repeated. */
     private static final Duration RETENTION = Duration.ofMinutes(10);
+
+    private static final Duration REQUEST_ID_LIFETIME = Duration.ofDays(1);
 
     abstract int run(NamedInventory inventory) throws IOException;
 
@@ -30,11 +33,12 @@ abstract class InventoryCommand extends ClientCommand {
                 names = "--request-id",
                 paramLabel = "UUID",
                 converter = UuidConverter.class,
-                description = "Repeating the command with the same id returns the first result. Default: random.")
+                description =
+                        "Repeating the command with the same id returns the first result. Default: a new timed id, which can be repeated for 24 hours.")
         @Nullable
         UUID requestId;
 
-        private final UUID defaultRequestId = UUID.randomUUID();
+        private final UUID defaultRequestId = TimedIds.create(REQUEST_ID_LIFETIME);
 
         final UUID getRequestId() {
             return requestId == null ? defaultRequestId : requestId;

@@ -150,7 +150,8 @@ public abstract class ClientCommand implements Callable<Integer> {
 
     /** Prints a failure to reach the cluster, and returns the exit code. */
     protected int reportFailure(CinnabarException failure) {
-        String retryFlags = failure.isOutcomeUnknown() ? getRetryFlags() : null;
+        boolean canRetry = failure.isOutcomeUnknown() && failure.getReason() != CinnabarException.Reason.ID_EXPIRED;
+        String retryFlags = canRetry ? getRetryFlags() : null;
         if (isJson) {
             getOut().println(Json.format(Map.of(
                     "failure",

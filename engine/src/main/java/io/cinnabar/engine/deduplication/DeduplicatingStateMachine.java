@@ -14,6 +14,7 @@ import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.TimedIds;
 
 /**
  * Stores each command's result under its first key and request id until the command's
@@ -60,7 +61,8 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
                                 Envelope.getSegmentKey(array, offset, 0),
                                 Envelope.getRequestIdHigh(array, offset),
                                 Envelope.getRequestIdLow(array, offset)),
-                        Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset)) - group.getLogTime(index),
+                        getMinRetentionEnd(array, offset, TimedIds.isTimed(Envelope.getRequestIdHigh(array, offset)))
+                                - group.getLogTime(index),
                         group.getPrefetcher());
             }
         }
@@ -84,6 +86,8 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         int record = findRecord(array, offset, 0, context);
         if (record != Image.NULL && !isIgnoredByLookup(array, offset, record, context)) {
             answerRetry(array, offset, record, context, result);
+        } else if (hasIdOutsideWindow(array, offset, context)) {
+            result.writeEnum(ResultCode.ID_EXPIRED);
         } else if (Deadlines.isLookup(field)) {
             int codeOffset = result.getLength();
             if (!delegate.answerWithoutGrowth(array, offset, context, result.writeEnum(ResultCode.EXECUTED))) {
@@ -120,6 +124,28 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         if (segment.getRoot() != Image.NULL) {
             results.buildIndex(segment, logTime);
         }
+    }
+
+    /** Returns whether the entry's rules treat the command's request id as {@link TimedIds timed}. */
+    public static boolean hasTimedRequestId(byte[] array, int offset, ExecutionContext context) {
+        return TimedIds.isTimed(Envelope.getRequestIdHigh(array, offset))
+                && EngineRules.forEntry(context).hasTimedIds();
+    }
+
+    private boolean hasIdOutsideWindow(byte[] array, int offset, ExecutionContext context) {
+        long logTime = context.getLogTime();
+        return EngineRules.forEntry(context).hasTimedIds()
+                && (TimedIds.isOutsideWindow(Envelope.getRequestIdHigh(array, offset), logTime)
+                        || TimedIds.isOutsideWindow(policy.getCreatedIdHigh(array, offset), logTime));
+    }
+
+    /** No attempt executes after its timed id has expired, so that result needs no extra retention. */
+    private static long getMinRetentionEnd(byte[] array, int offset, boolean isTimed) {
+        long field = Envelope.getDeadline(array, offset);
+        return isTimed
+                ? Math.max(
+                        Deadlines.getDeadline(field), TimedIds.getExpiryTime(Envelope.getRequestIdHigh(array, offset)))
+                : Deadlines.getRetentionEnd(field);
     }
 
     private void convertResults(ExecutionContext context) {
@@ -184,7 +210,10 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         if (retentionEnd == ResultPolicy.NOT_STORED) {
             return;
         }
-        boolean isLongLived = retentionEnd > Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset));
+        boolean isTimed = hasTimedRequestId(array, offset, context);
+        long minRetentionEnd = getMinRetentionEnd(array, offset, isTimed);
+        retentionEnd = isTimed ? minRetentionEnd : retentionEnd;
+        boolean isLongLived = retentionEnd > minRetentionEnd;
         long fingerprint = policy.getFingerprint(array, offset);
         int extension = CommandFingerprints.getExtension(fingerprint);
         int part = 0;
@@ -219,9 +248,10 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         }
         int codeOffset = result.getLength();
         int resultOffset = result.writeEnum(ResultCode.EXECUTED).getLength();
+        long retentionEnd = getMinRetentionEnd(array, offset, hasTimedRequestId(array, offset, context));
         for (int part = 1, record = firstRecord; record != Image.NULL; part++) {
             // A copy of this attempt can reach the log until its own deadline, and its caller may repeat it in turn.
-            results.extendRetention(shared, record, Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset)));
+            results.extendRetention(shared, record, retentionEnd);
             ResultRecords.copyResult(shared.getImage(), record, result);
             boolean isRecordFull = result.getLength() - resultOffset == part * MAX_RESULT_LENGTH;
             record = isRecordFull ? findRecord(array, offset, part, context) : Image.NULL;

@@ -20,6 +20,11 @@ public interface ResultPolicy {
         return CommandFingerprints.packFingerprint(CommandFingerprints.computeFingerprint(array, offset), 0);
     }
 
+    /** Returns the high half of the id of what the command creates, or 0. A timed one must be within its window. */
+    default long getCreatedIdHigh(byte[] array, int offset) {
+        return 0;
+    }
+
     /** Returns the retention end, from format version 5, of a long-lived record that an earlier version stored. */
     default long convertRetentionEnd(StoredResult stored, long logTime) {
         return stored.retentionEnd();
@@ -43,7 +48,7 @@ public interface ResultPolicy {
     /**
      * Returns the last log time at which the result of the command that was just executed is kept, at least
      * {@link Deadlines#getRetentionEnd}, or {@link #NOT_STORED} or {@link #ID_REUSED}. {@code longLivedBytes} is the size of the results in its partition
-     * that are kept longer than that.
+     * that are kept longer than that. The result under a timed request id is kept until that id expires instead.
      */
     default long getRetentionEnd(byte[] array, int offset, long logTime, int longLivedBytes) {
         return Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset));

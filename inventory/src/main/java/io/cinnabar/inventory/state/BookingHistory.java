@@ -2,6 +2,8 @@ package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.image.Image;
+import io.cinnabar.protocol.TimedIds;
+import io.cinnabar.protocol.inventory.Limits;
 
 /**
  * What the departures remember of bookings that they no longer have, in their {@link UsedIds} and {@link ForwardTable}.
@@ -68,6 +70,27 @@ public final class BookingHistory {
                 : Outcome.PARTLY_KNOWN;
     }
 
+    /**
+     * For a booking that had exactly the first {@code keyCount} declared departures at some time, and whose outcome there is
+     * {@link Outcome#UNKNOWN}: returns whether it has ended. That holds if its id has expired, and no forward can be lost.
+     */
+    public boolean hasEndedWithoutRecord(BookingDraft booking, int keyCount) {
+        long logTime = departures.getLogTime();
+        long earliestCreationTime = TimedIds.getExpiryTime(booking.idHigh) - TimedIds.MAX_LIFETIME.toMillis();
+        if (!isTimed(booking)
+                || !TimedIds.isExpired(booking.idHigh, logTime)
+                || logTime >= earliestCreationTime + Limits.FORWARD_RETENTION_MILLIS) {
+            return false;
+        }
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            StoredDeparture departure = departures.get(keyIndex);
+            if (departure.root != Image.NULL && departure.forwards.mayLackForward()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns whether one declared departure has a share, a used id or a forward with the id. */
     public boolean isIdUsed(int keyIndex, long idHigh, long idLow) {
         StoredDeparture departure = departures.get(keyIndex);
@@ -86,9 +109,12 @@ public final class BookingHistory {
         }
         int allKeysMask = keyMask | oldKeyMask;
         int otherKeyCount = Integer.bitCount(allKeysMask) - 1;
+        boolean isTimed = isTimed(booking);
         for (int remaining = allKeysMask; remaining != 0; remaining &= remaining - 1) {
             StoredDeparture departure = departures.get(Integer.numberOfTrailingZeros(remaining));
-            if (keyMask == 0) {
+            if (isTimed && (keyMask == 0 || oldKeyMask == 0)) {
+                recordTimedId(departure.usedIds, booking, keyMask != 0, otherKeyCount);
+            } else if (keyMask == 0) {
                 recordEnd(departure.usedIds, booking, otherKeyCount);
             } else if (oldKeyMask == 0) {
                 if (booking.isHeld()) {
@@ -100,6 +126,22 @@ public final class BookingHistory {
                 departure.forwards.write(booking, true);
             }
         }
+    }
+
+    /** No command can create a booking with an expired id, so that id needs no entry. */
+    private void recordTimedId(UsedIds usedIds, BookingDraft booking, boolean isNew, int otherKeyCount) {
+        boolean needsEntry = isNew
+                ? booking.isHeld()
+                : !TimedIds.isExpired(booking.idHigh, departures.getLogTime())
+                        && usedIds.findOtherKeyCount(booking.idHigh, booking.idLow) < otherKeyCount;
+        if (needsEntry) {
+            usedIds.addTimed(booking.idHigh, booking.idLow, otherKeyCount);
+        }
+    }
+
+    private boolean isTimed(BookingDraft booking) {
+        return TimedIds.isTimed(booking.idHigh)
+                && departures.getRules().engine().hasTimedIds();
     }
 
     /** A released hold has no entry only if an older release created it, or its entry was overwritten. */

@@ -12,7 +12,8 @@ import java.util.function.IntPredicate;
  *
  * <pre>
  * block       0 the pool, 12 i32 the slot index after the last eviction or 0, 16 i64 when a sweep next scans the table,
- *             24, 40 and 56 the ring of purchases, 44 and 60 the frozen ring, 32 and 36 the {@link RequestRecords}
+ *             24, 40 and 56 the ring of purchases, 44 and 60 the frozen ring, 32 and 36 the {@link RequestRecords},
+ *             28, 48 and 52 the {@link TimedUsedIds}
  * </pre>
  */
 final class ForwardTable {
@@ -92,7 +93,12 @@ final class ForwardTable {
         }
     }
 
+    /** Also sweeps the {@link UsedIds}, which share the block. */
     void sweep() {
+        departure.usedIds.sweep();
+        if (!isEmpty() && !departure.exists() && departure.rules.engine().hasTimedIds()) {
+            freeBlockIfUnused();
+        }
         if (isScanDue()) {
             if (departure.rules.hasPurchaseRing()) {
                 markEvicted();
@@ -127,7 +133,7 @@ final class ForwardTable {
     }
 
     private int findStored(BookingDraft booking) {
-        if (isEmpty()) {
+        if (getSlotCount() == 0) {
             return NOT_FOUND;
         }
         HashIndex index = historyIndex.open();
@@ -167,6 +173,11 @@ final class ForwardTable {
                 remove(forward);
             }
         });
+        freeBlockIfUnused();
+    }
+
+    private void freeBlockIfUnused() {
+        Image image = departure.image;
         if (getSlotCount() == 0 && (departure.usedIds.getCount() == 0 || !departure.rules.hasPurchaseRing())) {
             image.free(getBlock(), Image.LINE_BYTES);
             image.putInt(departure.root + RootLayout.FORWARDS_OFFSET, Image.NULL);

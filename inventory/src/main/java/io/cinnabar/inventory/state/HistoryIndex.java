@@ -2,11 +2,16 @@ package io.cinnabar.inventory.state;
 
 /**
  * The one index of a departure's {@link UsedIds} and {@link ForwardTable}. A value is the offset of a used id, that of
- * a forward plus {@link #FORWARD_FLAG}, or that of one of the {@link RequestRecords} plus {@link #REQUEST_FLAG}.
+ * a forward plus {@link #FORWARD_FLAG}, that of one of the {@link RequestRecords} plus {@link #REQUEST_FLAG}, or
+ * that of one of the {@link TimedUsedIds} plus {@link #TIMED_FLAG}.
  */
 final class HistoryIndex {
     static final int FORWARD_FLAG = 1;
     static final int REQUEST_FLAG = 2;
+    static final int TIMED_FLAG = 4;
+
+    /** An index with room for this many times its entries is rebuilt. */
+    private static final int SHRINK_FACTOR = 8;
 
     private final HashIndex index = new HashIndex(RootLayout.HISTORY_INDEX_NUMBER);
     private final StoredDeparture departure;
@@ -38,6 +43,14 @@ final class HistoryIndex {
         index.wrap(departure.getSegment());
         if (index.exists()) {
             index.remove(hash, value);
+        }
+    }
+
+    /** Drops an index that has become far too large. The next search builds another. */
+    void dropIfOversized() {
+        index.wrap(departure.getSegment());
+        if (index.exists() && index.canHold(SHRINK_FACTOR * countEntries())) {
+            drop();
         }
     }
 

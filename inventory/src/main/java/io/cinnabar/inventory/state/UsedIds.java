@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.KeyedHash;
+import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.Limits;
 
 /**
@@ -17,6 +18,8 @@ import io.cinnabar.protocol.inventory.Limits;
  *
  * <p>From {@link FormatVersion#V5}, a first ring that an earlier version began is not overwritten, because it may have
  * purchases. When it is full it becomes a third, frozen ring, and holds start a new one.
+ *
+ * <p>From {@link FormatVersion#V7}, a timed id is in {@link TimedUsedIds} instead, unless a retirement or an eviction adds it.
  */
 final class UsedIds {
     static final int NOT_FOUND = -1;
@@ -36,10 +39,12 @@ final class UsedIds {
 
     private final StoredDeparture departure;
     private final HistoryIndex historyIndex;
+    private final TimedUsedIds timedIds;
 
     UsedIds(StoredDeparture departure, HistoryIndex historyIndex) {
         this.departure = departure;
         this.historyIndex = historyIndex;
+        timedIds = new TimedUsedIds(departure, historyIndex);
     }
 
     /** It needs no secret: a client that knows an id well enough to compute a collision can send that id itself. */
@@ -51,23 +56,31 @@ final class UsedIds {
         return KeyedHash.permuteKey(entry & ~COUNT_MASK);
     }
 
-    /** Includes the {@link RequestRecords}, as {@link #clear} and {@link #addAllTo} do. */
+    /** Includes the {@link RequestRecords} and {@link TimedUsedIds}, as {@link #clear} and {@link #addAllTo} do. */
     int getCount() {
-        return getRingCount(departure.root) + getPurchaseCount() + getFrozenCount() + departure.requests.getCount();
+        return getRingCount(departure.root)
+                + getPurchaseCount()
+                + getFrozenCount()
+                + departure.requests.getCount()
+                + timedIds.getCount();
     }
 
     /** Returns the highest number of other departures in an entry for the id, or {@link #NOT_FOUND}. */
     int findOtherKeyCount(long idHigh, long idLow) {
-        if (getStoredCount(departure.root) == 0 && getPurchaseCount() == 0) {
+        if (getStoredCount(departure.root) == 0 && getPurchaseCount() == 0 && timedIds.getCount() == 0) {
             return NOT_FOUND;
         }
         long fingerprint = computeFingerprint(idHigh, idLow);
         HashIndex index = historyIndex.open();
         int otherKeyCount = NOT_FOUND;
+        // Ignoring the entry of an expired id keeps the result independent of when its chunk is freed.
+        int ignoredFlags = HistoryIndex.FORWARD_FLAG
+                | HistoryIndex.REQUEST_FLAG
+                | (TimedIds.isExpired(idHigh, departure.logTime) ? HistoryIndex.TIMED_FLAG : 0);
         // The maximum does not depend on the order of the index, which differs between replicas.
         for (int value = index.findFirst(hashEntry(fingerprint)); value != HashIndex.END; value = index.findNext()) {
-            if ((value & (HistoryIndex.FORWARD_FLAG | HistoryIndex.REQUEST_FLAG)) == 0) {
-                long entry = departure.image.getLong(value);
+            if ((value & ignoredFlags) == 0) {
+                long entry = departure.image.getLong(value & ~HistoryIndex.TIMED_FLAG);
                 if ((entry & ~COUNT_MASK) == fingerprint) {
                     otherKeyCount = Math.max(otherKeyCount, (int) (entry & COUNT_MASK));
                 }
@@ -94,7 +107,21 @@ final class UsedIds {
         }
     }
 
+    /** Adds a timed id that has not expired. */
+    void addTimed(long idHigh, long idLow, int otherKeyCount) {
+        timedIds.addEntry(computeFingerprint(idHigh, idLow) | otherKeyCount, idHigh);
+    }
+
+    /** Frees the entries of expired timed ids. */
+    void sweep() {
+        if (timedIds.getCount() > 0) {
+            timedIds.freeExpiredChunks(departure.logTime);
+            historyIndex.dropIfOversized();
+        }
+    }
+
     void clear() {
+        timedIds.freeExpiredChunks(Long.MAX_VALUE);
         clearRing(departure.root);
         if (getPurchaseCount() > 0) {
             clearRing(getPurchaseRing());
@@ -115,6 +142,7 @@ final class UsedIds {
             indexRing(getFrozenRing(), index);
         }
         departure.requests.addAllTo(index);
+        timedIds.addAllTo(index);
     }
 
     /** Freezes the first ring if it is full, and flags it if it is then empty. No entry moves, so the index stays valid. */

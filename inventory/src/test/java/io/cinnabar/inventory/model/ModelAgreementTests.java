@@ -45,7 +45,7 @@ class ModelAgreementTests {
         }
         assertThat(observedOutcomes)
                 .containsAll(EnumSet.complementOf(EnumSet.of(Cause.STORAGE_FULL, Cause.KEY_COLLISION)))
-                .containsAll(EnumSet.complementOf(EnumSet.of(ResultCode.RESULT_STORE_FULL)))
+                .containsAll(EnumSet.complementOf(EnumSet.of(ResultCode.RESULT_STORE_FULL, ResultCode.ID_EXPIRED)))
                 .contains((Object[]) Command.BookingUpdate.class.getPermittedSubclasses())
                 .contains((Object[]) Command.DepartureCommand.class.getPermittedSubclasses())
                 .contains(Command.SetFeedRecords.class)

@@ -2,11 +2,18 @@ package io.cinnabar.protocol.inventory;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.TimedIds;
 import java.util.HexFormat;
 import java.util.UUID;
 
 /** A client-chosen id, unique among the bookings of each departure. Ordered as an unsigned 128-bit number. */
 public record BookingId(long high, long low) implements Comparable<BookingId> {
+    /** Returns a {@link TimedIds timed} id, under which a booking can be created for {@link TimedIds#DEFAULT_LIFETIME}. */
+    public static BookingId createTimed() {
+        return from(TimedIds.create(TimedIds.DEFAULT_LIFETIME));
+    }
+
+    /** Returns an opaque id, which never expires, and so takes memory for months. Prefer {@link #createTimed}. */
     public static BookingId createRandom() {
         return from(UUID.randomUUID());
     }

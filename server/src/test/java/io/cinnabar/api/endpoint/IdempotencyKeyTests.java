@@ -9,6 +9,7 @@ import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.BookingId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
@@ -79,6 +81,52 @@ class IdempotencyKeyTests {
         assertThat(sell(client, UPPER_CASE_KEY).get("id").asString())
                 .isEqualTo(hashAsSent(UPPER_CASE_KEY).toString());
         client.send("POST", "/v1/bookings", SALE, expiredKey).expectProblem(409, "duplicate-booking");
+        assertThat(countBookings(client)).isEqualTo(2);
+    }
+
+    @Test
+    void aKeyOfAnEarlierReleaseRefusesAnotherSaleWhereItsBookingHasMoved() throws Exception {
+        client.loadDeparture("IC2");
+        String otherLines = "'lines': [%s]".formatted(formatLine("IC2", ""));
+        try (CinnabarClient binary = cluster.connectBinary("client.properties")) {
+            String reference = new NamedInventory(OperationSubmitter.forClient(binary, Duration.ofMinutes(10)), 1 << 20)
+                    .buy(LINES, new byte[0], hashAsSent(UPPER_CASE_KEY))
+                    .join()
+                    .requireValue()
+                    .reference();
+            client.send(
+                            "POST",
+                            "/v1/bookings/%s/exchange".formatted(reference),
+                            "{'expected_version': 1, %s}".formatted(otherLines),
+                            "exchange")
+                    .expectStatus(200);
+        }
+        client.send("POST", "/v1/bookings", "{%s}".formatted(otherLines), UPPER_CASE_KEY)
+                .expectProblem(422, "idempotency-key-reused");
+    }
+
+    @Test
+    void aTimedKeyReturnsItsFirstResultAndIsRefusedOutsideItsWindow() {
+        long nowSeconds = Instant.now().getEpochSecond();
+        for (String key : List.of(
+                "cinnabar-until-%d-order-1".formatted(nowSeconds + 600),
+                TimedIds.create(Duration.ofMinutes(10)).toString())) {
+            JsonNode receipt = sell(client, key);
+            assertThat(receipt.get("id").asString()).contains("-c1aa-8ba2-");
+            assertThat(sell(client, key)).isEqualTo(receipt);
+            client.send("POST", "/v1/holds", SALE, key).expectProblem(422, "idempotency-key-reused");
+        }
+        for (long seconds :
+                List.of(nowSeconds - 600, nowSeconds + Duration.ofDays(3).toSeconds())) {
+            JsonNode problem = client.send("POST", "/v1/bookings", SALE, "cinnabar-until-%d-order-1".formatted(seconds))
+                    .expectProblem(422, "key-expired");
+            assertThat(problem.get("outcome").asString()).isEqualTo("UNKNOWN");
+            assertThat(problem.get("detail").asString()).contains("id=%08x-c1aa-8ba2-".formatted(seconds));
+        }
+        for (String suffix : List.of("", "soon-1", nowSeconds + "-", nowSeconds + "000-1", "9999999999-1")) {
+            client.send("POST", "/v1/bookings", SALE, "cinnabar-until-" + suffix)
+                    .expectProblem(400, "invalid-request");
+        }
         assertThat(countBookings(client)).isEqualTo(2);
     }
 
