@@ -61,6 +61,10 @@ final class Batch implements Comparable<Batch> {
     private long startLogTime;
 
     private @Nullable Refusal lastRefusal;
+    private @Nullable BitSet growingRequests;
+
+    /** Orders the two results of {@link #splitByGrowth}, which have the same sequence. */
+    private boolean isSecondPart;
 
     Batch(
             FrameType type,
@@ -192,6 +196,36 @@ final class Batch implements Comparable<Batch> {
         }
     }
 
+    /** Returns whether a replica with a full disk would refuse this batch. */
+    boolean needsDiskSpace() {
+        return !getGrowingRequests().isEmpty() || (lastRefusal == Refusal.DISK_FULL && type == FrameType.COMMANDS);
+    }
+
+    /** Returns the commands that a full disk permits and the others, or an empty list unless there are both. */
+    List<Batch> splitByGrowth() {
+        BitSet growing = getGrowingRequests();
+        if (growing.isEmpty() || growing.cardinality() == getCount()) {
+            return List.of();
+        }
+        BitSet others = (BitSet) growing.clone();
+        others.flip(0, getCount());
+        Batch secondPart = selectRequests(others);
+        secondPart.isSecondPart = true;
+        Batch firstPart = selectRequests(growing);
+        firstPart.lastRefusal = lastRefusal;
+        return List.of(firstPart, secondPart);
+    }
+
+    private BitSet getGrowingRequests() {
+        if (growingRequests == null) {
+            growingRequests = new BitSet();
+            for (int index = 0; index < operations.length; index++) {
+                growingRequests.set(index, operations[index].canGrowState());
+            }
+        }
+        return growingRequests;
+    }
+
     /** Returns a batch of the requests at {@code indexes}, with this one's deadlines and history. */
     Batch selectRequests(BitSet indexes) {
         ByteWriter envelopes = new ByteWriter();
@@ -214,6 +248,7 @@ final class Batch implements Comparable<Batch> {
                 keptOperations.toArray(NO_OPERATIONS),
                 keptCallbacks.toArray(new ResultCallback<?>[0]));
         remainder.sequence = sequence;
+        remainder.isSecondPart = isSecondPart;
         remainder.isIndivisible = isIndivisible;
         remainder.expiryNanos = expiryNanos;
         remainder.unresolvedAttemptCount = unresolvedAttemptCount;
@@ -241,7 +276,9 @@ final class Batch implements Comparable<Batch> {
 
     @Override
     public int compareTo(Batch other) {
-        return Long.compare(sequence, other.sequence);
+        return sequence == other.sequence
+                ? Boolean.compare(isSecondPart, other.isSecondPart)
+                : Long.compare(sequence, other.sequence);
     }
 
     private CinnabarException createFailure(Reason reason, String detail) {

@@ -173,7 +173,7 @@ final class Endpoint {
         return state == State.SERVING && hasCapacity() && !hasAttemptOf(batch) && !isPausedFor(batch);
     }
 
-    /** Withholds commands for a time that grows with each pause since the last result of one. */
+    /** Withholds the commands that need disk space for a time that grows with each pause since the last result of one. */
     void pauseCommands(long nowNanos) {
         if (!isPausingCommands()) {
             commandPauseEndNanos = nowNanos + BACKOFF.drawDelayNanos(++commandPauseCount, random);
@@ -185,7 +185,7 @@ final class Endpoint {
     }
 
     boolean isPausedFor(Batch batch) {
-        return batch.type == FrameType.COMMANDS && isPausingCommands();
+        return isPausingCommands() && batch.needsDiskSpace();
     }
 
     /** Returns whether the replica serves, even if it has no room for this client now. */

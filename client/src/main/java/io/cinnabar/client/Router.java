@@ -14,7 +14,6 @@ import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -164,7 +163,7 @@ final class Router {
             awaitingReplica.pollFirst();
         }
         if (!awaitingReplica.isEmpty() && membership.getEndpoints().stream().anyMatch(Endpoint::isPausingCommands)) {
-            sendWaitingReads(nowNanos);
+            sendPastPausedCommands(nowNanos);
         }
         Failure permanentFailure = membership.findPermanentFailure();
         while (permanentFailure != null && !(awaitingReplica.isEmpty() && awaitingHandshake.isEmpty())) {
@@ -184,15 +183,18 @@ final class Router {
         }
     }
 
-    /** A replica with a full disk still reads, so reads must not wait behind the commands that it refuses. */
-    private void sendWaitingReads(long nowNanos) {
-        for (Iterator<Batch> iterator = awaitingReplica.iterator(); iterator.hasNext(); ) {
-            Batch batch = iterator.next();
-            if (batch.type == FrameType.READS) {
+    /** A replica with a full disk still reads and cancels, which must not wait behind the commands that it refuses. */
+    private void sendPastPausedCommands(long nowNanos) {
+        for (Batch batch = awaitingReplica.first(); batch != null; batch = awaitingReplica.higher(batch)) {
+            List<Batch> parts = batch.splitByGrowth();
+            if (!parts.isEmpty()) {
+                forget(batch);
+                parts.forEach(part -> start(part, nowNanos));
+            } else if (!batch.needsDiskSpace()) {
                 if (!congestionWindow.isOpen(sumInFlightBytes(), nowNanos) || !trySend(batch, nowNanos)) {
                     return;
                 }
-                iterator.remove();
+                awaitingReplica.remove(batch);
             }
         }
     }

@@ -36,9 +36,9 @@ final class RouterFixture implements Network {
         }
     }
 
-    private record FixedOperation(boolean isCommand, int bodyBytes) implements Operation<String> {
+    private record FixedOperation(boolean isCommand, int bodyBytes, boolean canGrowState) implements Operation<String> {
         FixedOperation(boolean isCommand) {
-            this(isCommand, 0);
+            this(isCommand, 0, isCommand);
         }
 
         @Override
@@ -131,6 +131,18 @@ final class RouterFixture implements Network {
                 new FixedOperation(isCommand), null, settings.requestTimeout().toMillis(), Batch.ANY_REPLICA, callback);
     }
 
+    /** Is {@link #enqueue} for a command that cannot add to the state. */
+    CompletableFuture<String> enqueueCancellation() {
+        FutureCallback<String> future = new FutureCallback<>();
+        queue.add(
+                new FixedOperation(true, 0, false),
+                null,
+                settings.requestTimeout().toMillis(),
+                Batch.ANY_REPLICA,
+                future);
+        return future;
+    }
+
     CompletableFuture<String> submit(boolean isCommand) {
         CompletableFuture<String> future = enqueue(isCommand);
         submitQueued();
@@ -148,7 +160,7 @@ final class RouterFixture implements Network {
     CompletableFuture<String> submitLargeCommand() {
         FutureCallback<String> future = new FutureCallback<>();
         queue.add(
-                new FixedOperation(true, 128 * 1024),
+                new FixedOperation(true, 128 * 1024, true),
                 null,
                 settings.requestTimeout().toMillis(),
                 Batch.ANY_REPLICA,
@@ -231,7 +243,7 @@ final class RouterFixture implements Network {
         advance();
     }
 
-    private void submitQueued() {
+    void submitQueued() {
         queue.drain(false, false).forEach(batch -> router.submit(batch, nowNanos));
         advance();
     }

@@ -21,5 +21,7 @@ public enum PeerMessageType {
     /** A {@code PathReport}. */
     PATH_REPORT,
     /** The sender's commit index, for {@code PeerCommitMonitor}. */
-    COMMIT_INDEX
+    COMMIT_INDEX,
+    /** The sender's usable disk space, for {@code DiskAdmission}. */
+    DISK_SPACE
 }

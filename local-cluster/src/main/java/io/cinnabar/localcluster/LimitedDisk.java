@@ -84,7 +84,7 @@ public final class LimitedDisk implements AutoCloseable {
                     .start()
                     .onExit()
                     .join();
-            Files.delete(file);
+            Files.deleteIfExists(file);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -9,6 +9,11 @@ public interface Operation<R> {
     /** Returns whether this goes through the log; otherwise it is a read. */
     boolean isCommand();
 
+    /** Returns false for a command that a replica with a full disk accepts, because it cannot add to the state. */
+    default boolean canGrowState() {
+        return isCommand();
+    }
+
     /** Appends one {@link Envelope}. A read ignores the request id and {@code deadline}, which is in log time. */
     void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline);
 

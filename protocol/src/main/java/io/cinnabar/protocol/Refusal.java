@@ -10,7 +10,7 @@ public enum Refusal {
     OVERLOADED,
     /** The replica is shutting down. */
     DRAINING,
-    /** The replica's disk is almost full, so it accepts no commands. */
+    /** The replica's disk is almost full, or a majority's is, so it accepts no command that can add to the state. */
     DISK_FULL,
     /** The request does not follow its format or exceeds a limit. */
     MALFORMED,

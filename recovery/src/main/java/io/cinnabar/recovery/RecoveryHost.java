@@ -1,6 +1,7 @@
 package io.cinnabar.recovery;
 
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 
@@ -38,6 +39,6 @@ public interface RecoveryHost {
     /** Returns the history of the present state. */
     StateHistory getHistory();
 
-    /** Returns by how much the files of details may grow, or if negative, by how much they must shrink. */
-    long getSpareDiskBytes();
+    /** Returns the disk space for the files of details. */
+    GarbageBudget getGarbageBudget();
 }

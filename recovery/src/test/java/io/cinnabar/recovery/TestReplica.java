@@ -9,6 +9,7 @@ import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.checkpoint.CheckpointSettings;
 import io.cinnabar.engine.checkpoint.Checkpointer;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.recovery.RecoveryEffect.AppendCommitted;
@@ -286,8 +287,8 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     @Override
-    public long getSpareDiskBytes() {
-        return Long.MAX_VALUE;
+    public GarbageBudget getGarbageBudget() {
+        return GarbageBudget.UNLIMITED;
     }
 
     void reportDamage(RuntimeException damage) {

@@ -22,9 +22,13 @@ import io.cinnabar.storage.SkipPoint;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates a replica's {@link Raft} and carries out its effects on the network and the disk. Core thread only. */
 public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSource {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftEffects.class);
+
     private final ReplicaEnvironment environment;
     private final ReplicaStorage storage;
     private final ReadPipeline reads;
@@ -120,7 +124,12 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
         if (!isLogStarted && raft.isMetadataDurable() && !mayHoldOnlyCopy()) {
             isLogStarted = true;
             recordSyncedEntry();
-            storage.log().start(this::executeLogTask, environment.executors().logFiles(), this::onLogSynced);
+            storage.log()
+                    .start(
+                            this::executeLogTask,
+                            environment.executors().logFiles(),
+                            this::onLogSynced,
+                            failure -> LOGGER.debug("the log waits for space: {}", failure.getMessage()));
         }
         storage.log().advanceCommitIndex(raft.getStoredCommitIndex());
     }
@@ -198,13 +207,15 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     public void saveMetadata(long sequence, byte[] metadata) {
         pendingMetadataSequence = sequence;
         long storedCommitIndex = raft.getStoredCommitIndex();
-        environment.executors().metadata().execute(() -> {
-            storage.directory().writeMetadata(metadata, storedCommitIndex);
-            core.execute(() -> {
-                pendingMetadataSequence = 0;
-                raft.onMetadataSynced(sequence);
-            });
-        });
+        storage.deferredWrites()
+                .wrapExecutor(environment.executors().metadata())
+                .execute(() -> {
+                    storage.directory().writeMetadata(metadata, storedCommitIndex);
+                    core.execute(() -> {
+                        pendingMetadataSequence = 0;
+                        raft.onMetadataSynced(sequence);
+                    });
+                });
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
@@ -185,8 +186,8 @@ final class RecoveryDriver implements RecoveryHost {
     }
 
     @Override
-    public long getSpareDiskBytes() {
-        return applier.getState().getSpareDiskBytes();
+    public GarbageBudget getGarbageBudget() {
+        return applier.getState().getTransferBudget();
     }
 
     private void applyEffect(RecoveryEffect effect) {

@@ -8,6 +8,7 @@ import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.AdminRequest.Action;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.recovery.Recovery;
+import io.cinnabar.replica.maintenance.DiskAdmission;
 import io.cinnabar.replica.maintenance.Maintenance;
 import io.cinnabar.replica.maintenance.MemoryLimit;
 import io.cinnabar.replica.maintenance.MemoryPressure;
@@ -70,6 +71,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final ReadPipeline reads;
     private final RequestPath requests;
     private final StateHolder state;
+    private final DiskAdmission diskAdmission;
     private final Maintenance maintenance;
     private final HealthMonitor health;
     private final StateApplier applier;
@@ -107,12 +109,18 @@ public final class Replica implements RequestHandler, AutoCloseable {
         proposals = new ProposalRouter(
                 environment, settings.requests(), raft, raftEffects.getPayloadResolver(), latencyMonitor);
         commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
-        requests = new RequestPath(commands, reads, core, environment.nanoClock());
+        requests = new RequestPath(
+                commands,
+                reads,
+                core,
+                environment.nanoClock(),
+                environment.stateMachines().get());
+        diskAdmission = new DiskAdmission(environment, settings, requests);
         state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
         reads.setDetailsDamageCheck(() -> state.getDetailsDamage() != null);
         reads.setRetryIndex(state::getReadRetryIndex);
-        maintenance =
-                new Maintenance(environment, settings, storage, state, proposals, core, observer, this::repairState);
+        maintenance = new Maintenance(
+                environment, settings, storage, state, proposals, core, observer, this::repairState, diskAdmission);
         health = new HealthMonitor(
                 settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor(), environment.wallClock());
         applier = new StateApplier(environment, settings, storage, raftEffects, state, core, new ApplierListener());
@@ -238,6 +246,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     @Override
+    public boolean isDiskFull() {
+        return requests.isDiskFull();
+    }
+
+    @Override
     public boolean isLeader() {
         return isLeader;
     }
@@ -282,6 +295,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private void registerComponents() {
         PeerMessageRouter router = registry.getPeerRouter();
         raftEffects.register(registry);
+        diskAdmission.register(registry);
         registry.addEntryListener(maintenance::onDispatched);
         recoveryDriver.register(registry);
         proposals.register(router);
@@ -346,9 +360,6 @@ public final class Replica implements RequestHandler, AutoCloseable {
         maintenance.tick(nowNanos, logTime, applier, recovery, raft);
         if (isLeader && recovery.isLogOverLimit()) {
             leadership.transferLeadership(Raft.NO_REPLICA);
-        }
-        if (applier.isCurrent()) {
-            requests.setDiskFull(maintenance.isDiskFull());
         }
         health.tick(nowNanos, state.getEngine());
         isYieldingToPeer = recovery.isPeerRecovering() && !maintenance.isDiskSpaceLow();

@@ -17,6 +17,7 @@ import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.config.ListenAddresses;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.runtime.CommitWitness;
+import io.cinnabar.server.runtime.FullDiskRetry;
 import io.cinnabar.server.runtime.MachineMemory;
 import io.cinnabar.server.runtime.ProcessOutput;
 import io.cinnabar.server.runtime.ReplicaThreads;
@@ -100,8 +101,8 @@ public final class Server implements AutoCloseable {
                     configuration.rollback().runtimeDirectory(),
                     CheckpointStore::isDataFile);
             // The disk and the network stack each take about a tenth of a second to start, so they start together.
-            Supplier<ReplicaStorage> opener = () -> ReplicaStorage.open(
-                    fileSystem, configuration.getIdentity(), configuration.settings(), stateMachines, background);
+            Supplier<ReplicaStorage> opener = () -> FullDiskRetry.callUntilSpace(() -> ReplicaStorage.open(
+                    fileSystem, configuration.getIdentity(), configuration.settings(), stateMachines, background));
             CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(opener, background);
 
             CompletableFuture<Long> incarnation =
@@ -135,7 +136,7 @@ public final class Server implements AutoCloseable {
             }
             dataDirectory = storage.directory();
             if (security.isTlsEnabled()) {
-                TlsMarker.createIfAbsent(fileSystem);
+                FullDiskRetry.runUntilSpace(() -> TlsMarker.createIfAbsent(fileSystem));
             }
             members = new MemberTable(
                     configuration.cluster(),
@@ -143,7 +144,7 @@ public final class Server implements AutoCloseable {
                     configuration.generation(),
                     storage.directory().getMembers(),
                     storage.directory()::writeMembers,
-                    threads.startSerialExecutor("members"),
+                    storage.deferredWrites().wrapExecutor(threads.startSerialExecutor("members")),
                     incarnation.join(),
                     System::currentTimeMillis);
             ReplicaEnvironment environment = new ReplicaEnvironment(

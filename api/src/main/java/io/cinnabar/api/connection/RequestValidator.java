@@ -62,6 +62,11 @@ public final class RequestValidator {
         return invalidRequests;
     }
 
+    /** Returns whether a full disk would refuse a valid command, and with it its whole batch. */
+    public boolean lacksDiskSpace(byte[] envelope) {
+        return handler.isDiskFull() && stateMachine.canGrowState(envelope, 0);
+    }
+
     /** Returns whether a valid read may return details. */
     public boolean readsDetails(byte[] envelope) {
         return stateMachine.readsDetails(envelope, 0);

@@ -149,6 +149,13 @@ final class BatchingSubmitter {
                                     : new ProblemException(ProblemType.from(invalid.refusal())));
             return;
         }
+        if (isCommand && validator.lacksDiskSpace(envelope)) {
+            // Alone, so that the cancellations of other callers are not refused with it.
+            Batch batch = new Batch(true);
+            batch.add(new Call<>(call.operation(), call.future(), isMemoryFull), envelope);
+            batch.submit();
+            return;
+        }
         boolean readsDetails = !isCommand && validator.readsDetails(envelope);
         if (selectBatch(isCommand, readsDetails).isFull()) {
             flush();

@@ -111,6 +111,11 @@ public final class MeteredRequestHandler implements RequestHandler {
     }
 
     @Override
+    public boolean isDiskFull() {
+        return delegate.isDiskFull();
+    }
+
+    @Override
     public boolean isLeader() {
         return delegate.isLeader();
     }

@@ -10,8 +10,14 @@ import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.KeyedCommand;
+import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.replica.request.RequestHandler;
 import java.lang.ref.WeakReference;
@@ -69,6 +75,29 @@ class BatchingSubmitterTests {
         assertThat(decodedResults).hasSize(3);
     }
 
+    @Test
+    void onAFullDiskNoSaleSharesABatchWithAKeyedCancellation() {
+        ImmediateHandler handler = new ImmediateHandler();
+        handler.isDiskFull = true;
+        BatchingSubmitter submitter = new BatchingSubmitter(
+                handler, new RequestValidator(InventoryStateMachine.create(), handler), tasks::add);
+        DepartureId departure = new DepartureId("1", LocalDate.of(2090, 1, 1));
+        BookingId id = new BookingId(1, 2);
+        KeyedCommand.Request<?> request = KeyedCommand.Request.forBooking(1, /* isLongLived= */ false);
+        Operation<?> cancellation = request.createExecution(new Command.Cancel(new BookingReference(id, departure)));
+        Operation<?> sale = request.createExecution(new Command.Buy(
+                id, List.of(new LineRequest.NamedSeats(departure, 0, 1, List.of(new Seat(0, 0)))), new byte[0]));
+
+        List.of(cancellation, sale, cancellation).forEach(command -> submitter.submit(command, null));
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+
+        assertThat(handler.batchSizes).containsExactly(1, 2);
+        assertThat(cancellation.canGrowState()).isFalse();
+        assertThat(sale.canGrowState()).isTrue();
+    }
+
     private final class TrackedRead implements Operation<Object> {
         @Override
         public boolean isCommand() {
@@ -91,6 +120,7 @@ class BatchingSubmitterTests {
     private static final class ImmediateHandler implements RequestHandler {
         final List<Integer> batchSizes = new ArrayList<>();
         boolean skipsNextLastRead;
+        boolean isDiskFull;
 
         @Override
         public void submit(RequestBatch batch) {
@@ -110,6 +140,11 @@ class BatchingSubmitterTests {
         @Override
         public void administer(AdminRequest request, Consumer<ReplicaStatus> callback) {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean isDiskFull() {
+            return isDiskFull;
         }
 
         @Override

@@ -10,7 +10,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Converters for flags that have a unit. */
-final class Quantities {
+public final class Quantities {
     private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?)([a-z]*)");
     private static final Map<String, Double> BYTE_UNITS =
             Map.of("", 1.0, "b", 1.0, "kb", 1e3, "mb", 1e6, "gb", 1e9, "kib", 0x1p10, "mib", 0x1p20, "gib", 0x1p30);
@@ -20,7 +20,7 @@ final class Quantities {
     private Quantities() {}
 
     /** Parses a size such as {@code 500}, {@code 128KiB} or {@code 2GB}. */
-    static final class ByteSize implements ITypeConverter<Long> {
+    public static final class ByteSize implements ITypeConverter<Long> {
         @Override
         public Long convert(String text) {
             return parse(text, BYTE_UNITS);

@@ -1,5 +1,6 @@
 package io.cinnabar.cli.verify;
 
+import io.cinnabar.cli.bench.Quantities;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.localcluster.LocalClusterOptions;
 import io.cinnabar.verification.faults.FaultRun;
@@ -46,6 +47,17 @@ final class FaultsCommand implements Callable<Integer> {
             description = "Requests per second, besides retries and the read that follows an accepted command.")
     private int requestsPerSecond = 3000;
 
+    @Option(
+            names = "--disk-size",
+            paramLabel = "SIZE",
+            converter = Quantities.ByteSize.class,
+            description =
+                    "Give each replica a temporary file system of this size, which needs root, and fill it at times.")
+    private long diskBytes;
+
+    @Option(names = "--port", description = "The first replica's client port; 0 for free ports.")
+    private int basePort;
+
     @Option(names = "--tls", description = "Use TLS in the local cluster.")
     private boolean isTlsEnabled;
 
@@ -79,6 +91,8 @@ final class FaultsCommand implements Callable<Integer> {
         Findings findings = clientFile == null
                 ? run.runOnLocalCluster(LocalClusterOptions.ofReplicaCount(replicaCount)
                         .withDirectory(directory)
+                        .withDiskBytes(diskBytes)
+                        .withBasePort(basePort)
                         .withTls(isTlsEnabled))
                 : run.runOnRemoteCluster(ClientSettings.load(clientFile));
         findings.getCounters().forEach((name, value) -> output.printf(Locale.ROOT, "%-30s %,12d%n", name, value));

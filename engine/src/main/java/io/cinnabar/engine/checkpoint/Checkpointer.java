@@ -5,6 +5,7 @@ import io.cinnabar.engine.details.DetailsCollection;
 import io.cinnabar.engine.details.DetailsCollection.MarkedState;
 import io.cinnabar.engine.details.DetailsCollection.Order;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.details.GarbageRecount;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.VersionClosedException;
@@ -14,7 +15,7 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.checkpoint.DetailsRun;
-import io.cinnabar.storage.checkpoint.DiskFullException;
+import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
@@ -48,7 +49,7 @@ public final class Checkpointer {
     private long nowNanos;
     private boolean isYielding;
     private @Nullable Run run;
-    private long spareGarbageBytes = Long.MAX_VALUE;
+    private GarbageBudget garbageBudget = GarbageBudget.UNLIMITED;
     private boolean isDiskSpaceLow;
 
     /** The {@link FileDetailsStore#getAppendedBytes} from which a recount is due. */
@@ -119,11 +120,10 @@ public final class Checkpointer {
     /**
      * Limits the garbage in the details files.
      *
-     * @param spareBytes by how much it may grow; if negative, by how much it must shrink
      * @param isShort whether collection is unpaced, and checkpoints neither yield nor back off
      */
-    public void setDiskSpace(long spareBytes, boolean isShort) {
-        spareGarbageBytes = spareBytes;
+    public void setDiskSpace(GarbageBudget budget, boolean isShort) {
+        garbageBudget = budget;
         isDiskSpaceLow = isShort;
     }
 
@@ -185,7 +185,7 @@ public final class Checkpointer {
         private final FileDetailsStore details;
         private final int purgeEpoch = store.getPurgeEpoch();
         private final boolean mayScan = collector.isIdle();
-        private final long spareBytes = spareGarbageBytes;
+        private final GarbageBudget initialBudget = garbageBudget;
         private final boolean isRecountDue;
         private final TokenBucket bucket = new TokenBucket();
 
@@ -270,7 +270,7 @@ public final class Checkpointer {
                     stateMachineFactory.get(),
                     mayScan
                             ? DetailsCollection.plan(
-                                    store, details, state, DetailsRun::getGarbageBytes, spareBytes, Order.BY_ID)
+                                    store, details, state, DetailsRun::getGarbageBytes, initialBudget, Order.BY_ID)
                             : null,
                     isRecountDue ? new GarbageRecount(details, position) : null);
         }
@@ -381,7 +381,8 @@ public final class Checkpointer {
             if (run == this) {
                 end();
                 if (cause instanceof DiskFullException) {
-                    collector.startCompaction(details, Math.min(spareGarbageBytes, 0));
+                    collector.startCompaction(
+                            details, garbageBudget.subtractBytes(Math.max(0, garbageBudget.spareBytes())));
                 }
                 listener.onFailed(snapshot.getPoint(), cause);
             }

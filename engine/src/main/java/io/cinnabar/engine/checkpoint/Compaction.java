@@ -3,6 +3,7 @@ package io.cinnabar.engine.checkpoint;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsCollection;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.details.GarbageRecount;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
@@ -33,7 +34,8 @@ public final class Compaction {
                 store.getDiskBytes() < diskBytes && store.getDiskBytes() > targetBytes; ) {
             diskBytes = store.getDiskBytes();
             try (FileDetailsStore details = openDetails(store);
-                    DetailsCollection collection = plan(store, details, stateMachine, targetBytes - diskBytes)) {
+                    DetailsCollection collection =
+                            plan(store, details, stateMachine, GarbageBudget.withoutUrgency(targetBytes - diskBytes))) {
                 while (collection != null && !collection.isFinished() && store.getDiskBytes() > targetBytes) {
                     collection.runStep();
                 }
@@ -43,7 +45,7 @@ public final class Compaction {
 
     /** Returns a marked collection, or null. Reads all stored images twice. See {@link DetailsCollection#plan}. */
     static @Nullable DetailsCollection plan(
-            CheckpointStore store, FileDetailsStore details, StateMachine stateMachine, long spareBytes) {
+            CheckpointStore store, FileDetailsStore details, StateMachine stateMachine, GarbageBudget budget) {
         try (Checkpoint checkpoint = store.acquire()) {
             long position = checkpoint.getPoint().position();
             // The estimates include what was released after the checkpoint, which it still needs.
@@ -55,7 +57,7 @@ public final class Compaction {
                     new DetailsCollection.MarkedState(
                             checkpoint.getPoint(), checkpoint.getImageBytes(), OLDEST_PURGE_EPOCH),
                     recount::getGarbageBytes,
-                    spareBytes,
+                    budget,
                     DetailsCollection.Order.BY_FILE);
             if (collection != null) {
                 CheckpointLoader.listDetails(checkpoint, stateMachine, collection);

@@ -3,6 +3,7 @@ package io.cinnabar.engine.checkpoint;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsCollection;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -72,7 +73,7 @@ final class DetailsCollector {
     }
 
     /** Starts a {@link Compaction}, unless a collection is running. */
-    void startCompaction(FileDetailsStore details, long spareBytes) {
+    void startCompaction(FileDetailsStore details, GarbageBudget budget) {
         if (!isIdle()) {
             return;
         }
@@ -80,7 +81,7 @@ final class DetailsCollector {
         job = newJob;
         isTaskRunning = true;
         background.execute(() -> {
-            DetailsCollection collection = Compaction.plan(store, details, stateMachineFactory.get(), spareBytes);
+            DetailsCollection collection = Compaction.plan(store, details, stateMachineFactory.get(), budget);
             core.execute(() -> {
                 isTaskRunning = false;
                 if (collection == null) {

@@ -114,18 +114,17 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
      * {@link #close} before its first step.
      *
      * @param garbageFunction returns the part of a run's details that {@code state} does not refer to
-     * @param spareBytes by how much the garbage may grow on this disk; if negative, by how much it must shrink
      */
     public static @Nullable DetailsCollection plan(
             CheckpointStore store,
             FileDetailsStore details,
             MarkedState state,
             ToIntFunction<DetailsRun> garbageFunction,
-            long spareBytes,
+            GarbageBudget budget,
             Order order) {
         List<DetailsRun> runs = details.listRuns();
         SequencedSet<DataFile> files = new VictimSelector(runs, garbageFunction, state.imageBytes, store.getSettings())
-                .selectFiles(spareBytes, state.purgeEpoch == store.getPurgeEpoch());
+                .selectFiles(budget, state.purgeEpoch == store.getPurgeEpoch());
         if (files.isEmpty()) {
             return null;
         }

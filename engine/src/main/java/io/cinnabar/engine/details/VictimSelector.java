@@ -19,14 +19,12 @@ import org.agrona.BitUtil;
  * takes all that the settings and the disk allow. See journal/disk-bound.md.
  */
 final class VictimSelector {
-    /** Outside a purge, at most this many bytes are copied for each byte freed. */
-    private static final int MAX_AMPLIFICATION = 4;
 
     /** A collection scans all images, so it frees this fraction of the limit at once. */
     private static final int HYSTERESIS_DIVISOR = 4;
 
-    /** A scan is not worth less than this fraction of the state. */
-    private static final int MIN_GAIN_DIVISOR = 64;
+    /** A scan costs about as much as copying this fraction of the state. */
+    private static final int SCAN_COST_DIVISOR = 16;
 
     /** A collection copies this fraction of the records, which bounds its marks, and a purge that of the bytes. */
     private static final int STATE_DIVISOR = 8;
@@ -77,13 +75,9 @@ final class VictimSelector {
         }
     }
 
-    /**
-     * Returns the sparsest files if there is too much garbage, and then some expired files if {@code mayPurge}.
-     *
-     * @param spareBytes by how much the garbage may grow on this disk; if negative, by how much it must shrink
-     */
-    SequencedSet<DataFile> selectFiles(long spareBytes, boolean mayPurge) {
-        SequencedSet<DataFile> files = selectSparseFiles(spareBytes);
+    /** Returns the sparsest files if there is too much garbage, and then some expired files if {@code mayPurge}. */
+    SequencedSet<DataFile> selectFiles(GarbageBudget budget, boolean mayPurge) {
+        SequencedSet<DataFile> files = selectSparseFiles(budget);
         long remainingBytes = Math.max(stateBytes / STATE_DIVISOR, settings.fileBytes());
         long remainingCount = getRecordLimit();
         for (FileUsage usage : usages) {
@@ -96,35 +90,36 @@ final class VictimSelector {
         return files;
     }
 
-    private SequencedSet<DataFile> selectSparseFiles(long spareBytes) {
+    private SequencedSet<DataFile> selectSparseFiles(GarbageBudget budget) {
         SequencedSet<DataFile> files = new LinkedHashSet<>();
         long allowedBytes = stateBytes * settings.garbagePercent() / 100;
-        long limitBytes = Math.clamp(garbageBytes + Math.min(spareBytes, allowedBytes), 0, allowedBytes);
+        long limitBytes = Math.clamp(garbageBytes + Math.min(budget.spareBytes(), allowedBytes), 0, allowedBytes);
         if (garbageBytes <= limitBytes) {
             return files;
         }
         long excessBytes = garbageBytes - limitBytes + limitBytes / HYSTERESIS_DIVISOR;
         long freedBytes = 0;
         long remainingCount = getRecordLimit();
-        for (FileUsage usage : listCandidates()) {
+        double maxAmplification = budget.computeMaxAmplification();
+        for (FileUsage usage : listCandidates(maxAmplification)) {
             if (freedBytes < excessBytes && remainingCount > 0) {
                 files.add(usage.file);
                 freedBytes += usage.getGarbageBytes();
                 remainingCount -= usage.liveRecordCount;
             }
         }
-        if (freedBytes < stateBytes / MIN_GAIN_DIVISOR && remainingCount > 0) {
+        if (freedBytes * maxAmplification * SCAN_COST_DIVISOR < stateBytes && remainingCount > 0) {
             files.clear();
         }
         return files;
     }
 
     /** Sorts by a copy of the keys, since a file may grow meanwhile. */
-    private List<FileUsage> listCandidates() {
+    private List<FileUsage> listCandidates(double maxAmplification) {
         record Candidate(FileUsage usage, double amplification) {}
         return usages.stream()
                 .map(usage -> new Candidate(usage, (double) usage.liveBytes / usage.getGarbageBytes()))
-                .filter(candidate -> candidate.amplification <= MAX_AMPLIFICATION && !candidate.usage.file.isDamaged())
+                .filter(candidate -> candidate.amplification <= maxAmplification && !candidate.usage.file.isDamaged())
                 .sorted(Comparator.comparingDouble(Candidate::amplification))
                 .map(Candidate::usage)
                 .toList();

@@ -2,12 +2,13 @@ package io.cinnabar.engine.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
-import io.cinnabar.storage.checkpoint.DiskFullException;
 import io.cinnabar.storage.checkpoint.StoreSettings;
+import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.SimulatedCrashException;
@@ -148,7 +149,7 @@ class GarbageCollectionTests {
         try (SimulatedReplica replica = SimulatedReplica.start(disk, history, 1)) {
             replica.executeThrough(2040);
             disk.setCapacityBytes(disk.getUsedBytes() + 24_000);
-            replica.checkpointer.setDiskSpace(-1_000_000, /* isShort= */ true);
+            replica.checkpointer.setDiskSpace(GarbageBudget.withoutUrgency(-1_000_000), /* isShort= */ true);
             long initialBytes = sumDetailsFileBytes();
             replica.storeCheckpointAt(2050);
             assertThat(replica.failures).singleElement().isInstanceOf(DiskFullException.class);

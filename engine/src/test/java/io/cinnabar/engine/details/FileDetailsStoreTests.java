@@ -10,6 +10,7 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import io.cinnabar.storage.checkpoint.DetailsRecords;
+import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.checkpoint.Extent;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.checkpoint.VerifiedRecords;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileDetailsStoreTests {
@@ -63,6 +65,37 @@ class FileDetailsStoreTests {
             }
             assertReadable(stalled, LongStream.rangeClosed(1, 40_000).toArray());
         }
+    }
+
+    /** A tenth of each file is garbage, and the disk is full at {@code spareBytes} = -1,000,000. */
+    @ParameterizedTest
+    @CsvSource({"-500000, false", "-900000, true", "-5000000, true"})
+    void scatteredGarbageIsCollectedOnlyOnANearlyFullDisk(long spareBytes, boolean isCollected) {
+        Arrays.stream(IDS).forEach(id -> append(details, id));
+        commit(store, details, POSITION);
+        Arrays.stream(IDS)
+                .filter(id -> id % 10 == 0)
+                .forEach(id -> details.release(id, createBytes(id).length, true, POSITION));
+        long[] liveIds = Arrays.stream(IDS).filter(id -> id % 10 != 0).toArray();
+        long initialBytes = store.getDiskBytes();
+
+        try (DetailsCollection collection = DetailsCollection.plan(
+                store,
+                details,
+                new DetailsCollection.MarkedState(createPoint(POSITION), 0, 0),
+                DetailsRun::getGarbageBytes,
+                new GarbageBudget(spareBytes, /* headroomBytes= */ 1_000_000),
+                DetailsCollection.Order.BY_ID)) {
+            if (collection != null) {
+                Arrays.stream(liveIds).forEach(id -> collection.accept(id, 0));
+                while (!collection.isFinished()) {
+                    collection.runStep();
+                }
+            }
+        }
+
+        assertThat(store.getDiskBytes() < initialBytes * 0.93).isEqualTo(isCollected);
+        assertReadable(details, liveIds);
     }
 
     @Test

@@ -114,8 +114,7 @@ public record ClusterHealth(
                     "Replica %d is at its memory limit, so all replicas refuse to grow.".formatted(status.replicaId()));
         }
         if (health.sales() == SalesState.DISK_FULL) {
-            warnings.add(
-                    "The disk of replica %d is almost full, so it refuses commands.".formatted(status.replicaId()));
+            warnings.add("Replica %d refuses sales for lack of disk space.".formatted(status.replicaId()));
         }
         health.warnings().forEach(warning -> warnings.add("Replica %d: %s".formatted(status.replicaId(), warning)));
         Instant expiryTime = Instant.ofEpochMilli(health.certificateExpiryMillis());

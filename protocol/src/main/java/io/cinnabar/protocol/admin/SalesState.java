@@ -12,7 +12,7 @@ public enum SalesState {
     RUNNING("commands are accepted and applied"),
     MEMORY_FULL(
             "the state is at its memory limit; reads work, and cancellations are refused once it has grown by another 3%"),
-    DISK_FULL("the disk is almost full; reads work"),
+    DISK_FULL("the disk is almost full; reads work, and cancellations while the log has space"),
     CERTIFICATE_EXPIRED("a certificate has expired, so clients that check it cannot connect"),
     OVERLOADED("execution lags behind the log"),
     CLOCK_UNSYNCHRONIZED(

@@ -34,6 +34,11 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         RequestCodec.writeCommand(writer, this, requestIdHigh, requestIdLow, deadline);
     }
 
+    @Override
+    default boolean canGrowState() {
+        return getOpcode().canGrowState();
+    }
+
     Opcode getOpcode();
 
     /** A command on one booking. */

@@ -132,6 +132,11 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
         }
 
         @Override
+        public boolean canGrowState() {
+            return attempt.canGrowState();
+        }
+
+        @Override
         public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
             attempt.encode(writer, requestIdHigh, requestIdLow, deadline);
         }
@@ -185,6 +190,11 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
     @Override
     public boolean isCommand() {
         return true;
+    }
+
+    @Override
+    public boolean canGrowState() {
+        return command != null && command.canGrowState();
     }
 
     @Override

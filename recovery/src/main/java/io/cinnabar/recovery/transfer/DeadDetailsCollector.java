@@ -4,6 +4,7 @@ import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsCollection;
 import io.cinnabar.engine.details.DetailsCollection.MarkedState;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.details.GarbageRecount;
 import io.cinnabar.engine.image.VersionClosedException;
 import io.cinnabar.engine.snapshot.Snapshot;
@@ -50,7 +51,7 @@ final class DeadDetailsCollector {
     /** Returns whether further details must wait for the space that this collector is freeing. */
     boolean isFetchingBlocked() {
         return (collection != null || (isTaskRunning && needsRecount))
-                && context.host().getSpareDiskBytes() < 0;
+                && context.host().getGarbageBudget().spareBytes() < 0;
     }
 
     /** Starts the task that is due, if any. {@code missingBytes} is the size of the details that have yet to arrive. */
@@ -62,15 +63,15 @@ final class DeadDetailsCollector {
             startStepIfUnpinned(collection);
             return;
         }
-        long spareBytes = context.host().getSpareDiskBytes() - missingBytes;
-        if (spareBytes < 0 && context.getNanos() - nextScanNanos >= 0 && isOldCheckpointExpendable()) {
+        GarbageBudget budget = context.host().getGarbageBudget().subtractBytes(missingBytes);
+        if (budget.spareBytes() < 0 && context.getNanos() - nextScanNanos >= 0 && isOldCheckpointExpendable()) {
             nextScanNanos = context.getNanos() + context.settings().progressIntervalNanos();
             MarkedState state = new MarkedState(
                     context.host().getHistory().getLastPoint(),
                     context.host().getMemoryUsage().getImageBytes(),
                     context.store().getPurgeEpoch());
-            if (needsRecount || planCollection(state, DetailsRun::getGarbageBytes, spareBytes) != null) {
-                startScan(state, spareBytes);
+            if (needsRecount || planCollection(state, DetailsRun::getGarbageBytes, budget) != null) {
+                startScan(state, budget);
             }
         }
     }
@@ -89,12 +90,12 @@ final class DeadDetailsCollector {
         return checkpointIndex == 0 || (log.isGapDurable() && log.gapIndex() > checkpointIndex);
     }
 
-    private void startScan(MarkedState state, long spareBytes) {
+    private void startScan(MarkedState state, GarbageBudget budget) {
         isTaskRunning = true;
         long startNanos = context.getNanos();
         Snapshot snapshot = context.host().openSnapshot();
         snapshot.whenReady(() -> runTask(() -> {
-            DetailsCollection marked = markLiveDetails(snapshot, state, spareBytes);
+            DetailsCollection marked = markLiveDetails(snapshot, state, budget);
             if (marked != null) {
                 details.getOmittedDetails().advancePoint(state.point());
                 writer.discardOldCheckpoint();
@@ -108,13 +109,13 @@ final class DeadDetailsCollector {
     }
 
     /** Runs on a background thread. */
-    private @Nullable DetailsCollection markLiveDetails(Snapshot snapshot, MarkedState state, long spareBytes) {
+    private @Nullable DetailsCollection markLiveDetails(Snapshot snapshot, MarkedState state, GarbageBudget budget) {
         try (snapshot) {
             StateMachine stateMachine = context.stateMachines().get();
             GarbageRecount recount = new GarbageRecount(details, state.point().position());
             recount.addPartition(consumer -> snapshot.listDetails(stateMachine, consumer));
             recount.finish();
-            DetailsCollection planned = planCollection(state, recount::getGarbageBytes, spareBytes);
+            DetailsCollection planned = planCollection(state, recount::getGarbageBytes, budget);
             if (planned != null) {
                 snapshot.listDetails(stateMachine, planned);
             }
@@ -125,9 +126,9 @@ final class DeadDetailsCollector {
     }
 
     private @Nullable DetailsCollection planCollection(
-            MarkedState state, ToIntFunction<DetailsRun> garbageFunction, long spareBytes) {
+            MarkedState state, ToIntFunction<DetailsRun> garbageFunction, GarbageBudget budget) {
         return DetailsCollection.plan(
-                context.store(), details, state, garbageFunction, spareBytes, DetailsCollection.Order.BY_FILE);
+                context.store(), details, state, garbageFunction, budget, DetailsCollection.Order.BY_FILE);
     }
 
     private void startStepIfUnpinned(DetailsCollection running) {

@@ -36,9 +36,12 @@ public final class Maintenance {
     private final DiskMonitor disk;
     private final PurgeScheduler purges;
     private final MemoryMonitor memory;
+    private final DiskAdmission admission;
+    private final SpaceCheckpoints spaceCheckpoints;
 
     private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
     private DiskBudget budget;
+    private boolean isBudgetNew;
     private long refusedWriteCount;
 
     /** Whether the checkpoint store refused a write before {@link #budget} was measured, and nothing has responded. */
@@ -52,7 +55,10 @@ public final class Maintenance {
             ProposalRouter proposals,
             Executor core,
             ReplicaObserver observer,
-            Consumer<String> damageListener) {
+            Consumer<String> damageListener,
+            DiskAdmission admission) {
+        this.admission = admission;
+        spaceCheckpoints = new SpaceCheckpoints(settings.maintenance(), storage, state);
         minFreeBytes = settings.maintenance().minFreeBytes();
         background = environment.executors().background();
         this.storage = storage;
@@ -76,6 +82,7 @@ public final class Maintenance {
     public void onDispatched(LogEntry entry) {
         markers.onDispatched(entry);
         purges.onDispatched(entry);
+        spaceCheckpoints.onDispatched(entry);
     }
 
     public void tick(long nowNanos, long logTime, StateApplier applier, Recovery recovery, Raft raft) {
@@ -93,12 +100,22 @@ public final class Maintenance {
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), retainIndex);
         }
         disk.tick(nowNanos, applier.isCurrent());
+        if (isBudgetNew) {
+            isBudgetNew = false;
+            admission.update(
+                    budget,
+                    storage.log().isOutOfSpace(),
+                    raft.getVotingState().isVoting() && !raft.isBehindLeaderTail());
+        }
         if (isWriteRefused && !applier.isBasedOnCheckpoint() && !recovery.isTransferProgressing()) {
             makeRoomForTransfer(raft, recovery);
         }
         isWriteRefused = false;
         if (applier.isCurrent()) {
             purges.tick(logTime, state.getEngine());
+            if (spaceCheckpoints.pollCheckpoint(nowNanos)) {
+                applier.storeCheckpointNow();
+            }
             if (isLeader) {
                 markers.proposeDueMarkers(recovery.isPeerRecovering() && !isDiskSpaceLow(), proposals.hasQueuedSweep());
             } else if (recovery.isPeerRecovering() && isDiskSpaceLow()) {
@@ -108,10 +125,6 @@ public final class Maintenance {
                 markers.proposeOverdueMarkers();
             }
         }
-    }
-
-    public boolean isDiskFull() {
-        return budget.isFull();
     }
 
     /** See {@link DiskBudget#isShort}. */
@@ -138,19 +151,22 @@ public final class Maintenance {
     }
 
     private void applyDiskBudget(long freeBytes, long logBytes) {
-        MemoryUsage usage = state.getEngine().getMemoryUsage();
         budget = new DiskBudget(
                 freeBytes,
                 logBytes,
-                usage.getImageBytes(),
-                usage.getImageBytes() + usage.detailsBytes(),
+                state.getEngine().getMemoryUsage().getImageBytes(),
+                state.getBufferedDetailsBytes(),
                 minFreeBytes,
                 markers.getIntervalBytes());
+        isBudgetNew = true;
+        storage.deferredWrites().retryWrites();
         storage.log().setSizeLimit(budget.getLogLimitBytes());
+        storage.log().setMaxBytes(budget.getMaxLogBytes());
         long checkpointIndex = storage.checkpoints().getPoint().index();
         long newLogBytes =
                 storage.log().estimateBytes(checkpointIndex + 1, storage.log().getLastReadableIndex());
         storage.checkpoints().setReserveAvailable(budget.canCheckpointUseReserve(newLogBytes));
+        spaceCheckpoints.setSpaceNeeded(budget.needsCheckpoint(newLogBytes));
         state.setDiskBudget(budget);
         long newCount = storage.checkpoints().getRefusedWriteCount();
         isWriteRefused |= newCount > refusedWriteCount;

@@ -134,13 +134,15 @@ final class PurgeScheduler {
 
     private void updateCompletedPurgeTime(LongSupplier blockingTask) {
         isMarkerBusy = true;
-        environment.executors().background().execute(() -> {
-            long purgeTime = blockingTask.getAsLong();
-            core.execute(() -> {
-                completedPurgeTime = purgeTime;
-                isMarkerBusy = false;
-            });
-        });
+        storage.deferredWrites()
+                .wrapExecutor(environment.executors().background())
+                .execute(() -> {
+                    long purgeTime = blockingTask.getAsLong();
+                    core.execute(() -> {
+                        completedPurgeTime = purgeTime;
+                        isMarkerBusy = false;
+                    });
+                });
     }
 
     /** Returns the marker's time, after storing one if there is none or if it is later than {@code maxTime}. */

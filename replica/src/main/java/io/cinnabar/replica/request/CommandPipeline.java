@@ -28,6 +28,7 @@ public final class CommandPipeline {
     private final RequestSettings settings;
     private final AdmissionLimit limit;
     private final BatchPacer pacer;
+    private final LogThrottle throttle = new LogThrottle();
     private final ProposalRouter router;
     private final LatencyMonitor latencyMonitor;
     private final CommandBatch.Builder builder = new CommandBatch.Builder();
@@ -64,18 +65,25 @@ public final class CommandPipeline {
         return limit;
     }
 
+    LogThrottle getThrottle() {
+        return throttle;
+    }
+
     void add(RequestBatch batch) {
         unsent.add(batch);
     }
 
     public void flush(long nowNanos) {
-        if (unsent.isEmpty() || !pacer.tryStartBatch(!uncommittedBySequence.isEmpty(), nowNanos)) {
+        if (unsent.isEmpty()
+                || !throttle.tryPass()
+                || !pacer.tryStartBatch(!uncommittedBySequence.isEmpty(), nowNanos)) {
             return;
         }
-        while (!unsent.isEmpty()) {
+        while (!unsent.isEmpty() && throttle.tryPass()) {
             RequestGroup group = new RequestGroup(takeBatches(), limit, nowNanos);
             Payload payload = new Payload(codec.pack(builder.build(origin, ++lastSequence)), group);
             uncommittedBySequence.put(lastSequence, payload);
+            throttle.chargeOwnBytes(payload.bytes.length);
             send(payload, nowNanos);
         }
     }
@@ -86,6 +94,7 @@ public final class CommandPipeline {
     }
 
     public void tick(long nowNanos) {
+        throttle.refill(nowNanos);
         List<Payload> overduePayloads = new ArrayList<>();
         for (Iterator<Payload> iterator = uncommittedBySequence.values().iterator(); iterator.hasNext(); ) {
             Payload payload = iterator.next();
@@ -112,6 +121,7 @@ public final class CommandPipeline {
     public @Nullable Consumer<BatchResults> claimEntry(LogEntry entry, LongSupplier nanoClock) {
         dispatchedIndex = entry.index();
         if (entry.type() != EntryType.COMMANDS || CommandBatch.getOrigin(entry.payload()) != origin) {
+            throttle.chargePeerBytes(entry.payload().length);
             return null;
         }
         Payload payload = uncommittedBySequence.remove(CommandBatch.getSequence(entry.payload()));

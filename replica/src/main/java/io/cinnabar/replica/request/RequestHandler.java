@@ -25,6 +25,11 @@ public interface RequestHandler {
         return MemoryPressure.NONE;
     }
 
+    /** Returns whether a batch is refused if any of its commands can add to the state. */
+    default boolean isDiskFull() {
+        return false;
+    }
+
     boolean isLeader();
 
     /** See {@link io.cinnabar.protocol.wire.ReplicaLoad#isLogRateHigh}. */

@@ -1,5 +1,7 @@
 package io.cinnabar.replica.request;
 
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Refusal;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -13,10 +15,18 @@ public final class RequestPath {
     private final ReadPipeline reads;
     private final Executor core;
     private final LongSupplier nanoClock;
+    private final StateMachine stateMachine;
     private volatile @Nullable Refusal refusal = Refusal.RECOVERING;
     private volatile boolean isDiskFull;
+    private volatile boolean isLogOutOfSpace;
 
-    public RequestPath(CommandPipeline commands, ReadPipeline reads, Executor core, LongSupplier nanoClock) {
+    public RequestPath(
+            CommandPipeline commands,
+            ReadPipeline reads,
+            Executor core,
+            LongSupplier nanoClock,
+            StateMachine stateMachine) {
+        this.stateMachine = stateMachine;
         this.commandLimit = commands.getLimit();
         this.readLimit = reads.getLimit();
         this.commands = commands;
@@ -30,7 +40,7 @@ public final class RequestPath {
         AdmissionLimit limit = batch.isCommand() ? commandLimit : readLimit;
         if (currentRefusal != null) {
             batch.callback().onRefused(currentRefusal);
-        } else if (isDiskFull && batch.isCommand()) {
+        } else if (isDiskFull && batch.isCommand() && (isLogOutOfSpace || canGrowState(batch.envelopes()))) {
             batch.callback().onRefused(Refusal.DISK_FULL);
         } else if (!limit.tryAdmit(batch)) {
             batch.callback().onRefused(Refusal.OVERLOADED);
@@ -63,12 +73,29 @@ public final class RequestPath {
         return isDiskFull;
     }
 
-    public void setDiskFull(boolean isFull) {
-        isDiskFull = isFull;
+    /** Refuses the commands that can add to the state if {@code isFull}, and all commands if {@code isOutOfSpace}. */
+    public void setDiskState(boolean isFull, boolean isOutOfSpace) {
+        isDiskFull = isFull || isOutOfSpace;
+        isLogOutOfSpace = isOutOfSpace;
+    }
+
+    public LogThrottle getThrottle() {
+        return commands.getThrottle();
     }
 
     public long getOutstandingBytes() {
         return commandLimit.getOutstandingBytes() + readLimit.getOutstandingBytes();
+    }
+
+    private boolean canGrowState(byte[] envelopes) {
+        synchronized (stateMachine) {
+            for (int offset = 0; offset < envelopes.length; offset += Envelope.getLength(envelopes, offset)) {
+                if (stateMachine.canGrowState(envelopes, offset)) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 
     private void enqueue(RequestBatch batch, AdmissionLimit limit) {

@@ -6,6 +6,7 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.checkpoint.Checkpointer;
 import io.cinnabar.engine.details.FileDetailsStore;
+import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.VersionClosedException;
 import io.cinnabar.engine.partition.MemoryUsage;
@@ -55,7 +56,10 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private boolean isRepairingDetails;
     private int detailsRepairCount;
     private StateHistory history = new StateHistory(LogPoint.ORIGIN);
-    private long maxStoreBytes = Long.MAX_VALUE;
+
+    /** What {@link #getTransferBudget} would be without any data file. */
+    private GarbageBudget storeBudget = GarbageBudget.UNLIMITED;
+
     private int engineGeneration;
 
     /** Peers have a digest to compare with only at a marker. */
@@ -143,9 +147,14 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         return history;
     }
 
-    /** Returns by how much the data files may grow while no log can be discarded, as during a transfer. */
-    public long getSpareDiskBytes() {
-        return maxStoreBytes - store.getDiskBytes();
+    /** Returns the space for data files while no log can be discarded, as during a transfer. */
+    public GarbageBudget getTransferBudget() {
+        return storeBudget.subtractBytes(store.getDiskBytes());
+    }
+
+    /** See {@link FileDetailsStore#getBufferedBytes}. */
+    public long getBufferedDetailsBytes() {
+        return details == null ? 0 : details.getBufferedBytes();
     }
 
     /** Reports details that the scrubber has found to be damaged or missing. */
@@ -160,6 +169,10 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
 
     public DigestMonitor getDigestMonitor() {
         return digestMonitor;
+    }
+
+    public boolean isCollecting() {
+        return checkpointer.isCollecting();
     }
 
     public boolean isCheckpointing() {
@@ -256,8 +269,8 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     }
 
     public void setDiskBudget(DiskBudget budget) {
-        maxStoreBytes = store.getDiskBytes() + budget.getSpareGarbageBytes() - budget.logBytes();
-        checkpointer.setDiskSpace(budget.getSpareGarbageBytes(), budget.isShort());
+        storeBudget = budget.getGarbageBudget().subtractBytes(budget.logBytes() - store.getDiskBytes());
+        checkpointer.setDiskSpace(budget.getGarbageBudget(), budget.isShort());
     }
 
     /**

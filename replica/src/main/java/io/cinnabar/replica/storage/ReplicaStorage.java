@@ -17,6 +17,8 @@ import io.cinnabar.storage.log.LogSettings;
 import io.cinnabar.storage.log.OpenedLog;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -35,6 +37,7 @@ public record ReplicaStorage(
         DataDirectory directory,
         CheckpointStore checkpoints,
         Log log,
+        DeferredWrites deferredWrites,
         RestartState restartState,
         boolean hasDamagedFile)
         implements AutoCloseable {
@@ -104,6 +107,8 @@ public record ReplicaStorage(
             Supplier<StateMachine> stateMachines,
             Executor background) {
         DataDirectory directory = DataDirectory.open(fileSystem, identity);
+        // A start on a full disk is repeated, so a failure must leave nothing open.
+        Deque<Runnable> closeActions = new ArrayDeque<>(List.of(directory::close));
         try {
             UnconvertedData.requireAbsent(fileSystem, directory);
             if (directory.getCondition() == DataDirectory.Condition.COPY
@@ -118,8 +123,10 @@ public record ReplicaStorage(
                     directory.getCondition() == DataDirectory.Condition.INTACT && !isForced(directory, identity)
                             ? CheckpointStore.openWithDamagedDetails(fileSystem, settings.store(), background)
                             : CheckpointStore.open(fileSystem, settings.store(), background);
+            closeActions.push(checkpoints::close);
             LogPoint point = checkpoints.getPoint();
             OpenedLog log = openLog(fileSystem, settings.log(), point, isForced(directory, identity));
+            closeActions.push(log.log()::close);
             if (directory.isOutdated()) {
                 directory.raiseVersion();
             }
@@ -128,7 +135,7 @@ public record ReplicaStorage(
             }
             return examineFiles(directory, checkpoints, point, log);
         } catch (RuntimeException e) {
-            directory.close();
+            closeActions.forEach(Runnable::run);
             throw e;
         }
     }
@@ -164,7 +171,8 @@ public record ReplicaStorage(
     public ReplicaStorage assumeRollback(DirectoryIdentity identity) {
         return isForced(directory, identity)
                 ? this
-                : new ReplicaStorage(directory, checkpoints, log, restartState.markAsCopy(), hasDamagedFile);
+                : new ReplicaStorage(
+                        directory, checkpoints, log, deferredWrites, restartState.markAsCopy(), hasDamagedFile);
     }
 
     /** Returns whether the directory was damaged or rolled back when it was opened, and not merely empty. */
@@ -230,7 +238,8 @@ public record ReplicaStorage(
                 log.tail(),
                 log.gapEnd());
         boolean hasDamagedFile = !damages.isEmpty() && condition != DataDirectory.Condition.EMPTY;
-        return new ReplicaStorage(directory, checkpoints, log.log(), restartState, hasDamagedFile);
+        return new ReplicaStorage(
+                directory, checkpoints, log.log(), new DeferredWrites(log.log()), restartState, hasDamagedFile);
     }
 
     @Override

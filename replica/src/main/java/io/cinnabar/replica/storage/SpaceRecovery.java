@@ -5,14 +5,13 @@ import io.cinnabar.engine.checkpoint.Compaction;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
-import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.log.Log;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Frees space before a replica starts on a full disk, where its first write would stop it again. */
+/** Frees space before a replica starts on a full disk, where its first write would have to wait. */
 final class SpaceRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpaceRecovery.class);
 
@@ -31,18 +30,18 @@ final class SpaceRecovery {
         try (CheckpointStore store = CheckpointStore.open(fileSystem, settings.store(), Runnable::run)) {
             DiskBudget budget;
             try (Checkpoint checkpoint = store.acquire()) {
-                Log.freeSpace(fileSystem, settings.log(), checkpoint.getPoint(), minFreeBytes);
-                long stateBytes = checkpoint.getImageBytes();
-                for (DetailsRun run : checkpoint.getDetailsRuns()) {
-                    stateBytes += run.getDetailsBytes() - run.getGarbageBytes();
-                }
+                Log.freeSpace(
+                        fileSystem,
+                        settings.log(),
+                        checkpoint.getPoint(),
+                        settings.store().fileBytes());
                 // The rate of the log is not known yet, so the largest plausible interval takes its place.
                 long intervalBytes = settings.log().retentionBytes() / INTERVALS_PER_RETENTION;
                 budget = new DiskBudget(
                         fileSystem.getFreeBytes(),
                         0,
                         checkpoint.getImageBytes(),
-                        stateBytes,
+                        /* bufferedBytes= */ 0,
                         minFreeBytes,
                         intervalBytes);
             }

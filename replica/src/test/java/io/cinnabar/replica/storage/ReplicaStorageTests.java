@@ -258,7 +258,7 @@ class ReplicaStorageTests {
 
     private ReplicaStorage openStorage() {
         ReplicaSettings settings =
-                ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 1, RouteChoice.AUTO, 1 << 20, 1 << 30);
+                ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 1, RouteChoice.AUTO, 1 << 20, 32 << 20);
         return ReplicaStorage.open(fileSystem, IDENTITY, settings, InventoryStateMachine::create, Runnable::run);
     }
 }

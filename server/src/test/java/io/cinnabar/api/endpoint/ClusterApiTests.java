@@ -121,16 +121,17 @@ class ClusterApiTests {
 
     @Test
     void replicaWithAFullDiskIsReadyOnlyIfNoOtherSells() throws Exception {
-        try (ApiCluster cluster = new ApiCluster(directory, 3, false, Set.of(1, 2))) {
+        try (ApiCluster cluster = new ApiCluster(directory, 3, false, Set.of(1))) {
             ApiClient full = cluster.connect(1, null);
             await().atMost(TIMEOUT).untilAsserted(() -> {
                 full.get("/readyz").expectProblem(503, "disk-full");
                 cluster.connect(3, null).get("/readyz/sales").expectStatus(200);
                 JsonNode view = full.get("/v1/cluster").expectStatus(200);
                 assertThat(view.get("sales").asString()).isEqualTo("RUNNING");
-                assertThat(view.get("warnings")).hasSize(2);
+                assertThat(view.get("warnings")).hasSize(1);
             });
 
+            // Replica 2 has space, but no majority has.
             cluster.getServer(3).close();
             await().atMost(TIMEOUT).untilAsserted(() -> {
                 assertThat(full.get("/readyz").expectStatus(200).get("sales").asString())

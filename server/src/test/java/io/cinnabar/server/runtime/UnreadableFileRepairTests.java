@@ -14,6 +14,7 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.UnreadableFileException;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -56,7 +57,10 @@ class UnreadableFileRepairTests {
 
         assertThatThrownBy(() -> reopenStorage(namePrefix, () -> false)).isInstanceOf(UnreadableFileException.class);
 
-        assertThat(fileSystem.copy()).usingRecursiveComparison().isEqualTo(files);
+        assertThat(fileSystem.copy())
+                .usingRecursiveComparison()
+                .withEqualsForType(Arrays::equals, byte[].class)
+                .isEqualTo(files);
     }
 
     @ParameterizedTest

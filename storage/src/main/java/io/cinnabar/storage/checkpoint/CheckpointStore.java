@@ -3,6 +3,7 @@ package io.cinnabar.storage.checkpoint;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.FileAppender.Priority;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
@@ -376,6 +377,11 @@ public final class CheckpointStore implements AutoCloseable {
                 fileSystem.delete(DIVERGED_NAME);
                 fileSystem.syncDirectory();
             }
+        } catch (DiskFullException e) {
+            // Only the rename needs space, and it has not happened.
+            checkpoint.close();
+            fileSystem.delete(TEMPORARY_NAME);
+            throw e;
         } catch (StorageException e) {
             throw new UncertainCommitException(fileSystem.getPath(name), e);
         }

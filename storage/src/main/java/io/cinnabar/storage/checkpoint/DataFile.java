@@ -1,6 +1,7 @@
 package io.cinnabar.storage.checkpoint;
 
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
@@ -154,7 +155,8 @@ public final class DataFile {
     void append(byte[] source, int sourceOffset, int byteCount, int writeBytes, long reservedBytes) {
         if (fileSystem.getFreeBytes() - byteCount < reservedBytes) {
             owner.countRefusedWrite();
-            throw new DiskFullException(fileSystem.getPath(name), reservedBytes);
+            throw new DiskFullException(
+                    "No space for file=%s beside reservedBytes=%d".formatted(fileSystem.getPath(name), reservedBytes));
         }
         long position = length;
         if (position == 0) {

@@ -25,7 +25,7 @@ public record StoreSettings(int fileBytes, int chunkBytes, int runBytes, int gar
         }
     }
 
-    /** A failed write of the log or the metadata stops the replica, so the store leaves them room for two files. */
+    /** The store leaves room for two files to the log, the metadata and the work that frees space. */
     long getReservedBytes() {
         return 2L * fileBytes;
     }

@@ -10,7 +10,6 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout.PathElement;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +27,10 @@ public final class DirectoryFlock implements DirectoryLock {
     private static final int EWOULDBLOCK = 11;
     private static final long ERRNO_OFFSET =
             Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno"));
-    private static final MethodHandle OPEN = linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    private static final MethodHandle OPEN =
+            NativeCalls.linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     private static final MethodHandle FLOCK =
-            linkFunction("flock", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+            NativeCalls.linkFunction("flock", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
 
     private final int descriptor;
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -54,16 +54,14 @@ public final class DirectoryFlock implements DirectoryLock {
     }
 
     private static @Nullable DirectoryLock lockDirectory(Path directory, int operation) {
-        if (!System.getProperty("os.name").equals("Linux")) {
+        if (!NativeCalls.IS_LINUX) {
             return () -> {};
         }
         int descriptor;
         int errno;
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
-            byte[] path = (directory + "\0").getBytes(Charset.forName(System.getProperty("sun.jnu.encoding")));
-            MemorySegment nativePath = arena.allocate(path.length).copyFrom(MemorySegment.ofArray(path));
-            descriptor = (int) OPEN.invokeExact(state, nativePath, O_RDONLY_CLOEXEC);
+            descriptor = (int) OPEN.invokeExact(state, NativeCalls.encodePath(arena, directory), O_RDONLY_CLOEXEC);
             boolean isLocked = descriptor >= 0 && (int) FLOCK.invokeExact(state, descriptor, operation) == 0;
             errno = isLocked ? 0 : state.get(JAVA_INT, ERRNO_OFFSET);
         } catch (Throwable e) {
@@ -89,17 +87,10 @@ public final class DirectoryFlock implements DirectoryLock {
             MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
             // A child process shares the descriptor until its exec, so closing alone might not unlock.
             int _ = (int) FLOCK.invokeExact(state, descriptor, LOCK_UN);
-            int _ = (int) linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT))
+            int _ = (int) NativeCalls.linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT))
                     .invokeExact(state, descriptor);
         } catch (Throwable e) {
             throw new StorageException("unlock of descriptor=%d failed: %s".formatted(descriptor, e), e);
         }
-    }
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle linkFunction(String name, FunctionDescriptor signature) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), signature, Linker.Option.captureCallState("errno"));
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.storage.file;
 
 import static io.cinnabar.storage.file.DiskFileSystem.createFailure;
+import static io.cinnabar.storage.file.DiskFileSystem.createWriteFailure;
 import static io.cinnabar.storage.file.FileSystem.BLOCK_BYTES;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
@@ -52,7 +53,7 @@ final class DiskFileHandle implements FileHandle {
         try {
             bufferedChannel = FileChannel.open(path, mode.options, DiskFileSystem.FILE_MODE);
         } catch (IOException e) {
-            throw createFailure("open", path, e);
+            throw createWriteFailure("open", path, e);
         }
         FileChannel channel = openDirect(path, mode == Mode.READ_ONLY ? READ : WRITE);
         directChannel = channel == null ? bufferedChannel : channel;
@@ -135,7 +136,7 @@ final class DiskFileHandle implements FileHandle {
                 writeThroughStagingBuffer(directChannel, position, source, BLOCK_BYTES);
             }
         } catch (IOException e) {
-            throw createFailure("write", path, e);
+            throw createWriteFailure("write", path, e);
         }
     }
 
@@ -144,7 +145,7 @@ final class DiskFileHandle implements FileHandle {
         try {
             writeThroughStagingBuffer(directChannel, position, ByteBuffer.wrap(source, offset, length), BLOCK_BYTES);
         } catch (IOException e) {
-            throw createFailure("write", path, e);
+            throw createWriteFailure("write", path, e);
         }
     }
 

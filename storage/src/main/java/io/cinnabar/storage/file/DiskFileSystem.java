@@ -56,7 +56,7 @@ public final class DiskFileSystem implements FileSystem {
         try {
             createDirectory(this.directory);
         } catch (IOException e) {
-            throw createFailure("mkdir", this.directory, e);
+            throw createWriteFailure("mkdir", this.directory, e);
         }
     }
 
@@ -111,7 +111,7 @@ public final class DiskFileSystem implements FileSystem {
         try {
             Files.move(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
-            throw createFailure("rename", directory.resolve(sourceName), e);
+            throw createWriteFailure("rename", directory.resolve(sourceName), e);
         }
     }
 
@@ -159,7 +159,7 @@ public final class DiskFileSystem implements FileSystem {
 
     @Override
     public long getFreeBytes() {
-        return directory.toFile().getUsableSpace();
+        return DiskSpace.measureFreeBytes(directory);
     }
 
     @Override
@@ -232,7 +232,7 @@ public final class DiskFileSystem implements FileSystem {
                 }
             }
         } catch (IOException e) {
-            throw createFailure("lock", directory.resolve(name), e);
+            throw createWriteFailure("lock", directory.resolve(name), e);
         }
         throw createLockedError();
     }
@@ -256,6 +256,14 @@ public final class DiskFileSystem implements FileSystem {
 
     static StorageException createFailure(String operation, Path path, IOException cause) {
         return new StorageException("%s of file=%s failed: %s".formatted(operation, path, cause), cause);
+    }
+
+    /** Is {@link #createFailure} for an operation that may be repeated once there is space. */
+    static StorageException createWriteFailure(String operation, Path path, IOException cause) {
+        StorageException failure = createFailure(operation, path, cause);
+        return DiskSpace.isExhausted(cause)
+                ? new DiskFullException(String.valueOf(failure.getMessage()), cause)
+                : failure;
     }
 
     private static void releaseLock(Path path, FileChannel channel) {

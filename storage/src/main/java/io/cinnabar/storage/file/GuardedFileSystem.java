@@ -296,7 +296,7 @@ public final class GuardedFileSystem implements FileSystem {
 
     private void copyContent(FileHandle source, FileHandle target) {
         long size = source.getSize();
-        // Filling the disk would fail a write of the log, which stops the process and so closes the only descriptor.
+        // The copy must leave space for the log and the metadata.
         if (disk.getFreeBytes() < 2 * size) {
             throw new StorageException("freeBytes=%d is below twice its size=%d".formatted(disk.getFreeBytes(), size));
         }

@@ -55,6 +55,8 @@ public final class MemoryFileSystem implements FileSystem {
     private Predicate<String> unreadableNameFilter = _ -> false;
     private long failedReadCount;
     private long capacityBytes = Long.MAX_VALUE;
+    private int maxFileCount = Integer.MAX_VALUE;
+    private long refusedOperationCount;
     private int processNumber;
     private int openHandleCount;
     private boolean isCrashed;
@@ -105,9 +107,19 @@ public final class MemoryFileSystem implements FileSystem {
         failingSyncPrefix = namePrefix;
     }
 
-    /** Fails with ENOSPC every write that would raise {@link #getUsedBytes} above {@code capacityBytes}. */
+    /** Fails with ENOSPC every write that would raise {@link #getUsedBytes} above {@code capacityBytes}. Its leading blocks are written. */
     public synchronized void setCapacityBytes(long capacityBytes) {
         this.capacityBytes = capacityBytes;
+    }
+
+    /** Fails with ENOSPC every creation that would raise the number of files above {@code fileCount}. */
+    public synchronized void setMaxFileCount(int fileCount) {
+        maxFileCount = fileCount;
+    }
+
+    /** Returns the number of operations that have failed with ENOSPC. */
+    public synchronized long getRefusedOperationCount() {
+        return refusedOperationCount;
     }
 
     /** Ends the process: invalidates handles, releases the lock, cancels scheduled faults, keeps unsynced changes. */
@@ -252,6 +264,9 @@ public final class MemoryFileSystem implements FileSystem {
     @Override
     public synchronized FileHandle create(String name) {
         beginOperation("create", name);
+        if (files.size() >= maxFileCount && !files.containsKey(name)) {
+            throw refuseOperation("create", name);
+        }
         MemoryFile file = new MemoryFile(createIdentity(), new byte[0]);
         addLink(new Link(file, name));
         return new Handle(name, file);
@@ -298,6 +313,10 @@ public final class MemoryFileSystem implements FileSystem {
 
     @Override
     public synchronized long getFreeBytes() {
+        return files.size() < maxFileCount ? getFreeBlockBytes() : 0;
+    }
+
+    private long getFreeBlockBytes() {
         return Math.max(0, capacityBytes - getUsedBytes());
     }
 
@@ -380,6 +399,12 @@ public final class MemoryFileSystem implements FileSystem {
         }
     }
 
+    private DiskFullException refuseOperation(String operation, String name) {
+        refusedOperationCount++;
+        return new DiskFullException(
+                "%s of file=%s failed: No space left on device".formatted(operation, getPath(name)));
+    }
+
     private StorageException createFailure(String operation, String name, String reason) {
         return new StorageException("%s of file=%s failed: %s".formatted(operation, getPath(name), reason));
     }
@@ -431,14 +456,16 @@ public final class MemoryFileSystem implements FileSystem {
             synchronized (MemoryFileSystem.this) {
                 checkOpen("write");
                 long growthBytes = position + source.remaining() - file.getSize();
-                boolean isFull = growthBytes > 0 && growthBytes > getFreeBytes();
+                boolean isFull = growthBytes > 0 && growthBytes > getFreeBlockBytes();
                 if (!isFull && (operationCount == crashOperation || operationCount == failureOperation)) {
                     long end = (position + random.nextInt(source.remaining() + 1)) / SECTOR_BYTES * SECTOR_BYTES;
                     file.write(position, source, (int) Math.max(0, end - position));
                 }
                 beginOperation("write", name);
                 if (isFull) {
-                    throw createFailure("write", name, "No space left on device");
+                    long end = (file.getSize() + getFreeBlockBytes()) / BLOCK_BYTES * BLOCK_BYTES;
+                    file.write(position, source, (int) Math.max(0, end - position));
+                    throw refuseOperation("write", name);
                 }
                 file.write(position, source, source.remaining());
             }

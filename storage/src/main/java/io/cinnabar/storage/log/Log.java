@@ -4,11 +4,13 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.UnreadableFileException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -17,6 +19,9 @@ import java.util.function.LongConsumer;
  * <p>The static methods, {@link #read} and {@link #scrub} block on I/O; the others do not. Appends and resets become
  * durable in the order of their calls, and a crash keeps a prefix of them. A failed write or sync throws from the
  * executor's task, and nothing is written or reported afterwards.
+ *
+ * <p>A log that cannot grow continues in its reserve, which is a spare file, and in the files that checkpoints make
+ * obsolete. When those run out, its operations wait.
  */
 public final class Log implements AutoCloseable {
     private final LogFileSet files;
@@ -66,7 +71,7 @@ public final class Log implements AutoCloseable {
 
     /**
      * Frees what it can of a log that is not open, and writes no data: deletes the files that {@code checkpoint} makes
-     * obsolete. If that leaves less than {@code minFreeBytes}, it shrinks the spare files, which are the last reserve.
+     * obsolete. If that leaves less than {@code minFreeBytes}, it shrinks as many spare files as necessary.
      */
     public static void freeSpace(FileSystem fileSystem, LogSettings settings, LogPoint checkpoint, long minFreeBytes) {
         OpenedLog opened = open(fileSystem, settings, checkpoint);
@@ -75,8 +80,10 @@ public final class Log implements AutoCloseable {
                 log.files.setSizeLimit(0);
                 log.spareFileProvider.deleteUnneededFiles();
             }
-            if (fileSystem.getFreeBytes() < minFreeBytes) {
-                log.files.listSpareFiles().forEach(LogFile::shrinkSpare);
+            for (LogFile file : log.files.listSpareFiles().reversed()) {
+                if (fileSystem.getFreeBytes() < minFreeBytes) {
+                    file.shrinkSpare(LogSettings.SMALLEST_FILE_BYTES);
+                }
             }
         }
     }
@@ -87,10 +94,23 @@ public final class Log implements AutoCloseable {
      * @param writerExecutor runs the writes, one task at a time
      * @param backgroundExecutor prepares, recycles and deletes files
      * @param onSynced receives, on {@code writerExecutor}, the highest sequence that is durable; may skip sequences
+     * @param onDiskFull receives, on either executor, each write that the disk refuses; {@link #setMaxBytes} repeats it
      */
-    public void start(Executor writerExecutor, Executor backgroundExecutor, LongConsumer onSynced) {
+    public void start(
+            Executor writerExecutor,
+            Executor backgroundExecutor,
+            LongConsumer onSynced,
+            Consumer<DiskFullException> onDiskFull) {
+        spareFileProvider.setDiskFullListener(onDiskFull);
         writer.start(writerExecutor, onSynced);
         spareFileProvider.start(backgroundExecutor, writer::schedule);
+    }
+
+    /** Starts a log for a caller that cannot wait for space: a full disk throws like any other failure. */
+    public void start(Executor writerExecutor, Executor backgroundExecutor, LongConsumer onSynced) {
+        start(writerExecutor, backgroundExecutor, onSynced, failure -> {
+            throw failure;
+        });
     }
 
     /**
@@ -204,6 +224,33 @@ public final class Log implements AutoCloseable {
         if (files.getDiskBytes() > byteCount) {
             spareFileProvider.schedule();
         }
+    }
+
+    /**
+     * Limits the growth of all files to about {@code byteCount}, and repeats what has found no space.
+     */
+    public void setMaxBytes(long byteCount) {
+        files.setMaxBytes(byteCount);
+
+        spareFileProvider.resumeGrowth();
+        if (isOutOfSpace() || queue.peek() != null) {
+            writer.schedule();
+        }
+    }
+
+    /** Returns whether the log cannot replace a spare file, until a checkpoint makes one obsolete or space is freed. */
+    public boolean isLowOnSpace() {
+        return spareFileProvider.isOutOfSpace() || isOutOfSpace();
+    }
+
+    /** Returns whether the reserve is used up too, so that queued operations wait. */
+    public boolean isOutOfSpace() {
+        return writer.isOutOfSpace();
+    }
+
+    /** Asynchronously frees the space of the highest spare file, which is not the reserve, for a more urgent write. */
+    public void releaseSpareSpace() {
+        spareFileProvider.requestRelease();
     }
 
     /**

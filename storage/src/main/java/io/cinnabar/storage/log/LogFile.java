@@ -213,11 +213,14 @@ final class LogFile implements AutoCloseable {
         lastIndex = firstIndex - 1;
     }
 
-    /** Durably truncates a spare file to the smallest size. */
-    void shrinkSpare() {
-        handle.truncate(LogSettings.SMALLEST_FILE_BYTES);
-        handle.sync();
-        sectorCount = LogSettings.SMALLEST_FILE_BYTES / FileSystem.SECTOR_BYTES;
+    /** Durably truncates a spare file to at most {@code maxBytes}. */
+    void shrinkSpare(int maxBytes) {
+        int maxSectorCount = Sectors.alignDown(maxBytes / FileSystem.SECTOR_BYTES);
+        if (sectorCount > maxSectorCount) {
+            handle.truncate(Sectors.toBytes(maxSectorCount));
+            handle.sync();
+            sectorCount = maxSectorCount;
+        }
     }
 
     void eraseGapMarker() {
@@ -262,6 +265,12 @@ final class LogFile implements AutoCloseable {
         handle.truncate(Sectors.toBytes(sectorCount));
         // The copies of the header differ if its write was torn.
         writeHeader(getHeader());
+    }
+
+    /** Durably removes what a failed write has left beyond the size in the header. Recycling would count it as valid. */
+    void truncateExtension() {
+        handle.truncate(Sectors.toBytes(sectorCount));
+        handle.sync();
     }
 
     void recordLocation(BatchLocation location) {

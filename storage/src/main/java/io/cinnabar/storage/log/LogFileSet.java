@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * file shows without a manifest.
  */
 final class LogFileSet implements AutoCloseable {
-    /** One to take, and one that remains as the highest file. */
-    private static final int SPARE_COUNT = 2;
+    /** One to take, one as the reserve for a full disk, and one that remains as the highest file. */
+    private static final int SPARE_COUNT = 3;
 
     /** A new file takes at most this fraction of the free space. */
-    private static final int FREE_SPACE_DIVISOR = 16;
+    private static final int FREE_SPACE_DIVISOR = 20;
 
     private final LogSettings settings;
     private final List<LogFile> usedFiles = new ArrayList<>();
@@ -34,6 +34,7 @@ final class LogFileSet implements AutoCloseable {
     private long checkpointIndex;
     private long retainIndex = Long.MAX_VALUE;
     private long sizeLimitBytes = Long.MAX_VALUE;
+    private long maxBytes = Long.MAX_VALUE;
     private volatile long lastReadableIndex;
     private volatile int firstUnexpiredNumber;
 
@@ -73,8 +74,17 @@ final class LogFileSet implements AutoCloseable {
     }
 
     /** Returns the file that the writer may begin next, or null if it has to wait for one. */
-    synchronized @Nullable LogFile getNextSpareFile() {
-        return spareFiles.size() < SPARE_COUNT ? null : spareFiles.getFirst();
+    synchronized @Nullable LogFile getNextSpareFile(boolean mayUseReserve) {
+        return spareFiles.size() < SPARE_COUNT - (mayUseReserve ? 1 : 0) ? null : spareFiles.getFirst();
+    }
+
+    synchronized boolean needsSpareFile() {
+        return spareFiles.size() < SPARE_COUNT;
+    }
+
+    /** Returns whether recycling could not supply all spare files, even after a checkpoint. */
+    synchronized boolean hasTooFewFiles() {
+        return usedFiles.size() + spareFiles.size() + replacedFiles.size() <= SPARE_COUNT;
     }
 
     synchronized @Nullable LogFile getLastUsedFile() {
@@ -146,6 +156,20 @@ final class LogFileSet implements AutoCloseable {
         sizeLimitBytes = byteCount;
     }
 
+    synchronized void setMaxBytes(long byteCount) {
+        maxBytes = byteCount;
+    }
+
+    /** Returns by how much the files may grow; see {@link Log#setMaxBytes}. */
+    synchronized long getAllowedGrowthBytes() {
+        return Math.max(0, maxBytes - getDiskBytes());
+    }
+
+    /** Returns the size to which a recycled file is cut. An extended one would hold space that a small disk needs. */
+    synchronized int getMaxRecycledFileBytes(long fileBytes) {
+        return getDiskBytes() + fileBytes > sizeLimitBytes ? settings.maxFileBytes() : Integer.MAX_VALUE;
+    }
+
     synchronized List<LogFile> listSpareFiles() {
         return List.copyOf(spareFiles);
     }
@@ -177,17 +201,26 @@ final class LogFileSet implements AutoCloseable {
         return Math.clamp(dataBytes, settings.minFileBytes(), settings.maxFileBytes());
     }
 
-    /** Is {@link #getNewFileBytes()} on a disk that may be short, where a purge creates three files before it frees any. */
+    /** Is {@link #getNewFileBytes()} on a disk that may be short, where a purge creates four files before it frees any. */
     int getNewFileBytes(long freeBytes) {
-        return Math.clamp(freeBytes / FREE_SPACE_DIVISOR, settings.minFileBytes(), getNewFileBytes());
+        return Math.min(getMaxNewBytes(freeBytes), getNewFileBytes());
+    }
+
+    static int getMaxNewBytes(long freeBytes) {
+        return Math.clamp(
+                freeBytes / FREE_SPACE_DIVISOR, LogSettings.SMALLEST_FILE_BYTES, LogSettings.LARGEST_FILE_BYTES);
     }
 
     synchronized long getOldestFileBytes() {
         return usedFiles.isEmpty() ? 0 : Sectors.toBytes(usedFiles.getFirst().getSectorCount());
     }
 
-    /** Removes and returns the oldest file if it is not needed, given that the log grows by {@code growthBytes}. */
-    synchronized @Nullable LogFile removeExcessFile(long growthBytes) {
+    /**
+     * Removes and returns the oldest file if it is not needed, given that the log grows by {@code growthBytes}.
+     *
+     * @param isOutOfSpace whether to act as above the size limit
+     */
+    synchronized @Nullable LogFile removeExcessFile(long growthBytes, boolean isOutOfSpace) {
         if (usedFiles.isEmpty()) {
             return null;
         }
@@ -196,7 +229,8 @@ final class LogFileSet implements AutoCloseable {
                 + sumFileBytes(usedFiles)
                 + sumFileBytes(replacedFiles)
                 - Sectors.toBytes(lastFile.getSectorCount() - lastFile.getEndSector());
-        if (!replacedFiles.isEmpty() && logBytes > sizeLimitBytes) {
+        boolean isSpaceNeeded = isOutOfSpace || getDiskBytes() + growthBytes > Math.min(sizeLimitBytes, maxBytes);
+        if (!replacedFiles.isEmpty() && isSpaceNeeded) {
             return replacedFiles.removeFirst();
         }
         if (!replacedFiles.isEmpty()
@@ -206,8 +240,7 @@ final class LogFileSet implements AutoCloseable {
         }
         LogFile oldestFile = usedFiles.getFirst();
         boolean isRetained = oldestFile.getLastIndex() >= retainIndex;
-        boolean isOverLimit =
-                (isRetained ? logBytes / 2 : logBytes) > settings.retentionBytes() || logBytes > sizeLimitBytes;
+        boolean isOverLimit = (isRetained ? logBytes / 2 : logBytes) > settings.retentionBytes() || isSpaceNeeded;
         boolean isObsolete = (isExpired(oldestFile) && !isRetained) || hasDiscardableDamage();
         if (!isDiscardable(oldestFile) || !(isOverLimit || isObsolete)) {
             return null;

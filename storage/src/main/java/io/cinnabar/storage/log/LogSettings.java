@@ -17,7 +17,7 @@ public record LogSettings(int minFileBytes, int maxFileBytes, long retentionByte
 
     static final int MAX_EXTENSION_FACTOR = 4;
 
-    private static final int DEFAULT_MIN_FILE_BYTES = 512 << 10;
+    private static final int DEFAULT_MIN_FILE_BYTES = 4 << 20;
     private static final int FILES_PER_RETENTION = 64;
 
     public LogSettings {

@@ -5,10 +5,12 @@ import static io.cinnabar.storage.file.FileSystem.SECTOR_BYTES;
 
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.log.WriteQueue.AppendEntry;
 import io.cinnabar.storage.log.WriteQueue.Barrier;
 import io.cinnabar.storage.log.WriteQueue.BeginFile;
 import io.cinnabar.storage.log.WriteQueue.CloseGap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -30,8 +32,15 @@ final class LogWriter {
     /** The synced sectors of the last block. Rewriting them unchanged is safe, and avoids padding to a whole block. */
     private final byte[] partialBlock = new byte[BLOCK_BYTES];
 
+    private final byte[] nextPartialBlock = new byte[BLOCK_BYTES];
+    private final List<BatchLocation> locations = new ArrayList<>();
     private LongConsumer onSynced = _ -> {};
     private boolean isRepaired;
+
+    /** The end of a write that found no space and is not erased yet, or 0. */
+    private int refusedEndSector;
+
+    private volatile boolean isOutOfSpace;
 
     LogWriter(
             LogSettings settings,
@@ -55,7 +64,38 @@ final class LogWriter {
         task.schedule();
     }
 
+    /** See {@link Log#isOutOfSpace}. */
+    boolean isOutOfSpace() {
+        return isOutOfSpace;
+    }
+
     private boolean runStep() {
+        boolean wasGrowthSuspended = spareFileProvider.isGrowthSuspended();
+        try {
+            if (tryCompleteOperations()) {
+                isOutOfSpace = false;
+                return queue.peek() != null;
+            }
+            isOutOfSpace = queue.peek() != null
+                    && (wasGrowthSuspended
+                            || spareFileProvider.isGrowthSuspended()
+                            || spareFileProvider.isOutOfSpace());
+        } catch (DiskFullException e) {
+            spareFileProvider.suspendGrowth(e);
+            if (!wasGrowthSuspended) {
+                return true;
+            }
+            // A copy-on-write file system needs space even to overwrite.
+            isOutOfSpace = true;
+        }
+        LogFile lastFile = files.getLastUsedFile();
+        return isOutOfSpace && lastFile != null && queue.prepareWait(lastFile.getLastIndex());
+    }
+
+    private boolean tryCompleteOperations() {
+        if (refusedEndSector > 0) {
+            eraseRefusedWrite();
+        }
         if (!isRepaired) {
             repairLastFile();
             isRepaired = true;
@@ -68,7 +108,7 @@ final class LogWriter {
                 yield 1;
             }
             case BeginFile begin -> {
-                if (tryBeginFile(begin)) {
+                if (tryBeginFile(begin, /* mayUseReserve= */ true)) {
                     yield 1;
                 }
                 spareFileProvider.scheduleForBlockedWriter();
@@ -83,7 +123,7 @@ final class LogWriter {
         if (sequence != WriteQueue.NO_SEQUENCE) {
             onSynced.accept(sequence);
         }
-        return queue.peek() != null;
+        return true;
     }
 
     private void repairLastFile() {
@@ -91,12 +131,12 @@ final class LogWriter {
         if (file != null && !file.isDamaged()) {
             file.eraseTornWrite(tornEndSector);
             int endSector = file.getEndSector();
-            savePartialBlock(file.read(endSector, endSector), endSector);
+            copyPartialBlock(file.read(endSector, endSector), endSector, partialBlock);
         }
     }
 
-    private boolean tryBeginFile(BeginFile begin) {
-        LogFile file = files.getNextSpareFile();
+    private boolean tryBeginFile(BeginFile begin, boolean mayUseReserve) {
+        LogFile file = files.getNextSpareFile(mayUseReserve);
         if (file == null) {
             return false;
         }
@@ -118,38 +158,63 @@ final class LogWriter {
         return true;
     }
 
-    /** Returns the number of entries written, or 0 if they have to wait for a spare file. */
+    /** Returns the number of entries written, or 0 if they have to wait for a spare file or for space. */
     private int appendEntries(AppendEntry first) {
         LogFile file = getLastFile();
         int requiredSectors = countSectors(first.entry().getEncodedLength());
-        int limitSector = file.getSectorCount();
-        boolean hasEntries = file.getEndSector() > LogFile.FIRST_DATA_SECTOR;
+        int freeSectors = file.getSectorCount() - file.getEndSector();
         boolean isReplacementDue = file.isSuspect() || files.isExpired(file);
-        if (hasEntries && (isReplacementDue || file.getEndSector() + requiredSectors > limitSector)) {
-            if (tryBeginFile(BeginFile.continueAt(first.entry().index()))) {
+        if (file.getEndSector() == LogFile.FIRST_DATA_SECTOR) {
+            // A file takes one entry of any size.
+            freeSectors = spareFileProvider.isGrowthSuspended() ? freeSectors : Math.max(freeSectors, requiredSectors);
+        } else if (isReplacementDue || requiredSectors > freeSectors) {
+            // Extending the file is slower than overwriting a spare, but faster than waiting for one.
+            freeSectors += countExtensionSectors(file);
+            boolean needsReserve = requiredSectors > freeSectors;
+            if (tryBeginFile(BeginFile.continueAt(first.entry().index()), needsReserve)) {
                 return appendEntries(first);
             }
-            // Extending the file is slower than overwriting a spare, but faster than waiting for one.
-            limitSector = Math.max(limitSector, settings.getMaxExtendedFileBytes() / SECTOR_BYTES);
-            if (file.getEndSector() + requiredSectors > limitSector) {
-                spareFileProvider.scheduleUnpaced();
-                return 0;
-            }
-            if (isReplacementDue) {
+            if (needsReserve || isReplacementDue) {
                 spareFileProvider.scheduleUnpaced();
             }
         }
-        int maxSectors = Math.clamp(limitSector - file.getEndSector(), 0, Sectors.MAX_PER_WRITE);
-        return writeBatches(file, Math.max(maxSectors, requiredSectors));
+        return requiredSectors > freeSectors
+                ? 0
+                : writeBatches(file, Math.max(Math.min(freeSectors, Sectors.MAX_PER_WRITE), requiredSectors));
+    }
+
+    private int countExtensionSectors(LogFile file) {
+        long allowedBytes = spareFileProvider.isGrowthSuspended() ? 0 : files.getAllowedGrowthBytes();
+        long remainingBytes = settings.getMaxExtendedFileBytes() - Sectors.toBytes(file.getSectorCount());
+        return Sectors.alignDown((int) (Math.clamp(remainingBytes, 0, allowedBytes) / SECTOR_BYTES));
+    }
+
+    /** A refused write may be partly applied, and its sectors could be taken for part of a later write. */
+    private void eraseRefusedWrite() {
+        LogFile file = getLastFile();
+        int toSector = Math.min(refusedEndSector, file.getSectorCount());
+        if (toSector > file.getEndSector()) {
+            Sectors sectors = acquireSectors(file.getEndSector(), toSector);
+            sectors.putEmpty(file.getEndSector(), toSector);
+            file.write(sectors, toSector);
+        }
+        file.truncateExtension();
+        refusedEndSector = 0;
+    }
+
+    /** Returns a window that begins with the synced sectors of the block of {@code writeStart}. */
+    private Sectors acquireSectors(int writeStart, int limitSector) {
+        Sectors sectors = Sectors.acquire(writeStart, limitSector);
+        sectors.getBytes(writeStart).put(partialBlock, 0, (writeStart - sectors.getFirstSector()) * SECTOR_BYTES);
+        return sectors;
     }
 
     private int writeBatches(LogFile file, int maxSectors) {
         List<AppendEntry> entries = queue.peekEntries((long) maxSectors * Sectors.PAYLOAD_BYTES);
         int writeStart = file.getEndSector();
         int limitSector = writeStart + maxSectors;
-        Sectors sectors = Sectors.acquire(writeStart, limitSector);
-        int partialBytes = (writeStart - sectors.getFirstSector()) * SECTOR_BYTES;
-        sectors.getBytes(writeStart).put(partialBlock, 0, partialBytes);
+        Sectors sectors = acquireSectors(writeStart, limitSector);
+        locations.clear();
 
         int endSector = writeStart;
         int writtenCount = 0;
@@ -160,14 +225,19 @@ final class LogWriter {
             }
             long firstIndex = entries.get(writtenCount).entry().index();
             int entryOffset = Math.toIntExact(firstIndex - file.getFirstIndex());
-            file.recordLocation(new BatchLocation(endSector, firstIndex));
+            locations.add(new BatchLocation(endSector, firstIndex));
             endSector = sectors.putBatch(
                     endSector, batch.getArray(), batch.getLength(), file.getNumber(), writeStart, entryOffset);
             writtenCount += entryCount;
         }
         sectors.putEmpty(endSector, Sectors.alignUp(endSector));
-        savePartialBlock(sectors, endSector);
-        file.write(sectors, Sectors.alignUp(endSector));
+        // Writing the header reuses the window.
+        copyPartialBlock(sectors, endSector, nextPartialBlock);
+        refusedEndSector = Sectors.alignUp(endSector);
+        file.write(sectors, refusedEndSector);
+        refusedEndSector = 0;
+        System.arraycopy(nextPartialBlock, 0, partialBlock, 0, BLOCK_BYTES);
+        locations.forEach(file::recordLocation);
         file.setEnd(endSector, entries.get(writtenCount - 1).entry().index());
         spareFileProvider.onSectorsWritten(endSector - writeStart);
         return writtenCount;
@@ -196,10 +266,10 @@ final class LogWriter {
         return entryCount;
     }
 
-    private void savePartialBlock(Sectors sectors, int endSector) {
+    private static void copyPartialBlock(Sectors sectors, int endSector, byte[] target) {
         int byteCount = (endSector - Sectors.alignDown(endSector)) * SECTOR_BYTES;
         int endOffset = (endSector - sectors.getFirstSector()) * SECTOR_BYTES;
-        sectors.getBytes(endSector).get(endOffset - byteCount, partialBlock, 0, byteCount);
+        sectors.getBytes(endSector).get(endOffset - byteCount, target, 0, byteCount);
     }
 
     private LogFile getLastFile() {

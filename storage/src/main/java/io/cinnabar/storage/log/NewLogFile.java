@@ -35,9 +35,8 @@ final class NewLogFile implements AutoCloseable {
         return LogFile.open(fileSystem, fileNumber);
     }
 
-    /** Makes the next step the last. */
-    void shorten() {
-        sectorCount = Math.min(sectorCount, filledSectorCount + SECTORS_PER_STEP);
+    void limitRemainingBytes(int byteCount) {
+        sectorCount = Math.min(sectorCount, filledSectorCount + Sectors.alignDown(byteCount / FileSystem.SECTOR_BYTES));
     }
 
     /** Does one step, and returns whether the file is now complete and synced. */

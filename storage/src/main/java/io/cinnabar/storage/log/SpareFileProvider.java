@@ -1,11 +1,13 @@
 package io.cinnabar.storage.log;
 
+import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.file.FileSystem;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, recycles and deletes log files off the append path, in short steps of one {@link SerialTask}. */
@@ -36,10 +38,22 @@ final class SpareFileProvider implements AutoCloseable {
     /** The sectors that may be filled now. */
     private final AtomicLong creditSectors = new AtomicLong(UNLIMITED_CREDIT);
 
-    private Runnable onSpareAdded = () -> {};
+    private Runnable scheduleWriter = () -> {};
+    private Consumer<DiskFullException> onDiskFull = _ -> {};
     private int nextFileNumber;
     private @Nullable NewLogFile newFile;
+    /** A complete file that is in no list, and becomes the next spare. */
+    private @Nullable String readyName;
+
     private volatile boolean isExpiryRequested;
+    private volatile boolean isReleaseRequested;
+
+    /** Whether the last attempt to provide a spare found no space. */
+    private volatile boolean isOutOfSpace;
+
+    /** Whether the disk has refused a write since {@link #resumeGrowth}. */
+    private volatile boolean isGrowthSuspended;
+
     private volatile boolean isWriterBlocked;
 
     /** Deletes the files in {@code obsoleteNames}, which are not part of the log and may hold invalid sectors. */
@@ -56,8 +70,12 @@ final class SpareFileProvider implements AutoCloseable {
         this.obsoleteNames = new ArrayDeque<>(obsoleteNames);
     }
 
-    void start(Executor executor, Runnable onSpareAdded) {
-        this.onSpareAdded = onSpareAdded;
+    void setDiskFullListener(Consumer<DiskFullException> listener) {
+        onDiskFull = listener;
+    }
+
+    void start(Executor executor, Runnable scheduleWriter) {
+        this.scheduleWriter = scheduleWriter;
         task.start(executor);
     }
 
@@ -73,6 +91,33 @@ final class SpareFileProvider implements AutoCloseable {
 
     boolean isExpiryRequested() {
         return isExpiryRequested;
+    }
+
+    /** See {@link Log#releaseSpareSpace}. */
+    void requestRelease() {
+        isReleaseRequested = true;
+        task.schedule();
+    }
+
+    boolean isOutOfSpace() {
+        return isOutOfSpace;
+    }
+
+    boolean isGrowthSuspended() {
+        return isGrowthSuspended;
+    }
+
+    /** Keeps the log within its present files until {@link #resumeGrowth}. */
+    void suspendGrowth(DiskFullException cause) {
+        isGrowthSuspended = true;
+        onDiskFull.accept(cause);
+    }
+
+    void resumeGrowth() {
+        isGrowthSuspended = false;
+        if (isOutOfSpace) {
+            task.schedule();
+        }
     }
 
     /** Provides the next spare as fast as possible. */
@@ -117,16 +162,37 @@ final class SpareFileProvider implements AutoCloseable {
     }
 
     private boolean runStep() {
+        try {
+            return changeNextFile();
+        } catch (DiskFullException e) {
+            close();
+            newFile = null;
+            suspendGrowth(e);
+            markOutOfSpace();
+            return true;
+        }
+    }
+
+    /** Returns false if there is nothing to do. */
+    private boolean changeNextFile() {
         if (!droppedNames.isEmpty()) {
             fileSystem.delete(droppedNames.removeFirst());
+        } else if (isReleaseRequested) {
+            isReleaseRequested = false;
+            shrinkHighestSpare();
+        } else if (readyName != null) {
+            if (isGrowthSuspended) {
+                return deleteUnneededFile();
+            }
+            addSpareFile(readyName);
         } else if (isExpiryRequested) {
             files.expireFilesBefore(nextFileNumber);
             isExpiryRequested = false;
         } else if (newFile != null && creditSectors.get() > 0) {
             creditSectors.addAndGet(-NewLogFile.SECTORS_PER_STEP);
             fillNewFile(newFile);
-        } else if (newFile == null && files.getNextSpareFile() == null) {
-            provideSpareFile();
+        } else if (newFile == null && files.needsSpareFile()) {
+            return tryProvideSpareFile() || deleteUnneededFile();
         } else {
             return deleteUnneededFile();
         }
@@ -140,7 +206,7 @@ final class SpareFileProvider implements AutoCloseable {
             fileSystem.delete(obsoleteNames.removeFirst());
             return true;
         }
-        LogFile excessFile = files.removeExcessFile(0);
+        LogFile excessFile = files.removeExcessFile(0, /* isOutOfSpace= */ false);
         if (excessFile != null) {
             excessFile.close();
             fileSystem.deleteUnused(LogFile.getName(excessFile.getNumber()));
@@ -148,31 +214,60 @@ final class SpareFileProvider implements AutoCloseable {
         return excessFile != null;
     }
 
-    private void provideSpareFile() {
+    /** The writer never takes the highest spare, and only this task adds a higher one. */
+    private void shrinkHighestSpare() {
+        List<LogFile> spareFiles = files.listSpareFiles();
+        if (!spareFiles.isEmpty()) {
+            spareFiles.getLast().shrinkSpare(LogSettings.SMALLEST_FILE_BYTES);
+        }
+    }
+
+    private void markOutOfSpace() {
+        if (!isOutOfSpace) {
+            isOutOfSpace = true;
+            scheduleWriter.run();
+        }
+    }
+
+    private boolean tryProvideSpareFile() {
+        if (isWriterBlocked && !isGrowthSuspended && fileSystem.getFreeBytes() < LogSettings.SMALLEST_FILE_BYTES) {
+            shrinkHighestSpare();
+        }
         int fileBytes = files.getNewFileBytes(fileSystem.getFreeBytes());
         // Deleting an extended file would leave none to recycle, and the next file would be extended too.
-        LogFile excessFile = files.removeExcessFile(Math.max(fileBytes, files.getOldestFileBytes()));
+        LogFile excessFile = files.removeExcessFile(Math.max(fileBytes, files.getOldestFileBytes()), isOutOfSpace);
+        // A blocked truncation or reset takes a small file, and too few files would never become obsolete.
+        boolean canCreate = !isGrowthSuspended
+                && (files.getAllowedGrowthBytes() >= fileBytes || isWriterBlocked || files.hasTooFewFiles());
+        if (excessFile == null && !canCreate) {
+            markOutOfSpace();
+            return false;
+        }
         if (excessFile == null) {
             // This replaces the file of an interrupted fill, whose name must not be deleted while the new fill pauses.
             obsoleteNames.remove(NewLogFile.TEMPORARY_NAME);
             newFile = new NewLogFile(fileSystem, fileBytes);
-            return;
+            return true;
         }
         excessFile.close();
         String name = LogFile.getName(excessFile.getNumber());
         if (files.isExpired(excessFile)) {
             fileSystem.deleteUnused(name);
-        } else if (excessFile.isSuspect() || Sectors.toBytes(excessFile.getSectorCount()) < fileBytes / 2) {
+        } else if (excessFile.isSuspect()
+                || (canCreate && Sectors.toBytes(excessFile.getSectorCount()) < fileBytes / 2)) {
             fileSystem.delete(name);
         } else {
             addSpareFile(name);
         }
+        return true;
     }
 
     private void fillNewFile(NewLogFile file) {
-        if (isWriterBlocked) {
-            file.shorten();
-        }
+        // The free space may have fallen since the fill began.
+        file.limitRemainingBytes(
+                isWriterBlocked
+                        ? FileSystem.BACKGROUND_WRITE_BYTES
+                        : LogFileSet.getMaxNewBytes(fileSystem.getFreeBytes()));
         if (file.fillNextSectors()) {
             file.close();
             newFile = null;
@@ -181,9 +276,14 @@ final class SpareFileProvider implements AutoCloseable {
     }
 
     private void addSpareFile(String sourceName) {
-        files.addSpareFile(NewLogFile.renameToSpare(fileSystem, sourceName, nextFileNumber));
+        readyName = sourceName;
+        LogFile file = NewLogFile.renameToSpare(fileSystem, sourceName, nextFileNumber);
+        readyName = null;
+        file.shrinkSpare(files.getMaxRecycledFileBytes(Sectors.toBytes(file.getSectorCount())));
+        files.addSpareFile(file);
+        isOutOfSpace = false;
         nextFileNumber = Math.incrementExact(nextFileNumber);
         isWriterBlocked = false;
-        onSpareAdded.run();
+        scheduleWriter.run();
     }
 }

@@ -134,6 +134,38 @@ final class WriteQueue {
         return sequence;
     }
 
+    /**
+     * Prepares for a wait for disk space, in which only the files that a checkpoint or a reset makes obsolete can supply
+     * it. Removes the operations that a queued reset would undo, and returns whether there were any.
+     *
+     * @param syncedIndex the last index in the files
+     */
+    synchronized boolean prepareWait(long syncedIndex) {
+        long readableIndex = Math.min(commitIndex, syncedIndex);
+        for (Operation operation : operations) {
+            if (operation instanceof BeginFile begin) {
+                if (begin.resetTerm() != LogFileHeader.NO_RESET) {
+                    return removeBefore(begin);
+                }
+                readableIndex = Math.min(readableIndex, begin.firstIndex() - 1);
+            }
+        }
+        files.setLastReadableIndex(Math.max(files.getLastReadableIndex(), readableIndex));
+        return false;
+    }
+
+    private boolean removeBefore(BeginFile reset) {
+        int formerCount = operations.size();
+        long byteCount = queuedBytes;
+        while (!operations.getFirst().equals(reset)) {
+            if (operations.removeFirst() instanceof AppendEntry append) {
+                byteCount -= append.entry().getEncodedLength();
+            }
+        }
+        queuedBytes = byteCount;
+        return operations.size() < formerCount;
+    }
+
     /** While a truncation is queued, the files may hold other entries at the committed indexes. */
     private void publishCommitIndexIfEmpty() {
         if (operations.isEmpty()) {

@@ -83,14 +83,14 @@ class LogDamageTests {
             for (int to = from + 1; to <= names.size(); to++) {
                 fileSystem.restore(image, RestoreMode.ROLL_BACK_BLOCKS);
                 names.subList(from, to).forEach(fileSystem::delete);
-                assertThat(isDamageReported("memory")).isEqualTo(from < names.size() - 1);
+                assertThat(isDamageReported("memory")).isEqualTo(from < names.size() - 2);
             }
         }
     }
 
-    /** Only the highest file is provably a spare. The one below it may have been the last used file. */
+    /** Only a file after a spare is provably a spare. The lowest spare may have been the last used file. */
     @ParameterizedTest
-    @CsvSource({"1, false", "2, true"})
+    @CsvSource({"1, false", "2, false", "3, true"})
     void damagedSpareFileCostsNoEntry(int rankFromEnd, boolean isDamaged) {
         List<String> names = List.copyOf(image.files().keySet());
         overwrite(names.get(names.size() - rankFromEnd), 0, new byte[8 * SECTOR_BYTES]);

@@ -17,6 +17,7 @@ final class LogFixture {
     Log log;
     long lastSequence;
     long syncedSequence;
+    int refusedWriteCount;
 
     private final List<Runnable> tasks = new ArrayList<>();
 
@@ -66,7 +67,7 @@ final class LogFixture {
     }
 
     void start() {
-        log.start(tasks::add, tasks::add, sequence -> syncedSequence = sequence);
+        log.start(tasks::add, tasks::add, sequence -> syncedSequence = sequence, _ -> refusedWriteCount++);
     }
 
     OpenedLog openAndStart(LogPoint checkpoint) {
@@ -115,6 +116,6 @@ final class LogFixture {
     }
 
     String getLastUsedFileName() {
-        return LogFile.getName(LogFile.listNumbers(fileSystem).getLast() - 2);
+        return LogFile.getName(LogFile.listNumbers(fileSystem).getLast() - 3);
     }
 }

@@ -304,23 +304,6 @@ class LogTests {
     }
 
     @Test
-    void fullDiskKeepsSyncedEntriesAndLeavesNoPartialFile() {
-        fixture.openAndStart(LogPoint.ORIGIN);
-        fileSystem.setCapacityBytes(5 * FILE_BYTES);
-        assertThatThrownBy(() -> fixture.appendEach(createEntries(1, 1000, 1, 900)))
-                .hasMessageContaining("No space left on device");
-        assertThat(fileSystem.exists(NewLogFile.TEMPORARY_NAME)).isFalse();
-        fileSystem.losePower();
-        fileSystem.setCapacityBytes(Long.MAX_VALUE);
-
-        OpenedLog opened = fixture.openAndStart(LogPoint.ORIGIN);
-        assertThat(opened.damage()).isNull();
-        assertThat(opened.getLastIndex()).isGreaterThanOrEqualTo(fixture.syncedSequence);
-        fixture.appendEach(createEntries(opened.getLastIndex() + 1, 1000, 1, 900));
-        assertThat(fixture.readFrom(1)).hasSize(1000);
-    }
-
-    @Test
     void readsOnDiskAreCorrectDuringAppendsTruncationsAndRecycling(@TempDir Path directory) throws Exception {
         FileSystem disk = new DiskFileSystem(directory);
         Log.format(disk);

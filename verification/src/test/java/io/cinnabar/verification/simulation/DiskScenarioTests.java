@@ -353,7 +353,7 @@ class DiskScenarioTests {
                     follower.start();
                     for (int millis = 0; millis < 1500; millis += 50) {
                         scenario.runMillis(50);
-                        if (isDownloading && restartCount == 1) {
+                        if (restartCount == 1) {
                             // The replica keeps within the space that it has measured, so another program takes that.
                             disk.setCapacityBytes(disk.getUsedBytes());
                         }

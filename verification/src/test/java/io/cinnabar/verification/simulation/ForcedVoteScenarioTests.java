@@ -261,6 +261,8 @@ class ForcedVoteScenarioTests {
             forced.forceVoting();
             scenario.startAll();
             scenario.checkProgress();
+            // Only a witness exposes a force that never started, and it stores a counter at its own next interval.
+            scenario.runMillis(1000);
             lagging.kill();
             Command.Buy purchase = scenario.buySeat(holder, 0);
             scenario.getMachines().forEach(SimulatedMachine::kill);

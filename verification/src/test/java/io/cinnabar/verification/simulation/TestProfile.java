@@ -24,6 +24,7 @@ final class TestProfile {
     private long shortLogBytes = 32 * KIB;
     private long maxBacklogEntries = 5000;
     private long checkpointMillis = 1000;
+    private long maxCheckpointMillis;
     private long checkpointLogBytes = Long.MAX_VALUE;
     private long minFreeBytes = 8 * KIB;
     private long purgeMillis = MaintenanceSettings.DEFAULT.purgeMillis();
@@ -59,6 +60,11 @@ final class TestProfile {
 
     TestProfile setCheckpointMillis(long millis) {
         checkpointMillis = millis;
+        return this;
+    }
+
+    TestProfile setMaxCheckpointMillis(long millis) {
+        maxCheckpointMillis = millis;
         return this;
     }
 
@@ -104,7 +110,12 @@ final class TestProfile {
                         route, 2 * KIB, shortLogBytes, maxBacklogEntries, 20 * EventQueue.MILLISECOND, Long.MAX_VALUE),
                 RequestSettings.DEFAULT,
                 new MaintenanceSettings(
-                        checkpointLogBytes, checkpointMillis, checkpointMillis, 30_000, purgeMillis, minFreeBytes));
+                        checkpointLogBytes,
+                        checkpointMillis,
+                        Math.max(checkpointMillis, maxCheckpointMillis),
+                        30_000,
+                        purgeMillis,
+                        minFreeBytes));
         return new MachineProfile(
                 settings, 15 * EventQueue.MILLISECOND, 20_000, workerNanos, EventQueue.MILLISECOND, backgroundNanos);
     }

@@ -2,6 +2,7 @@ package io.cinnabar.verification.faults.injection;
 
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.localcluster.Directories;
+import io.cinnabar.localcluster.LimitedDisk;
 import io.cinnabar.localcluster.LocalCluster;
 import io.cinnabar.localcluster.LocalClusterOptions;
 import io.cinnabar.localcluster.PeerNetwork;
@@ -110,6 +111,21 @@ public final class FaultCluster implements AutoCloseable {
         network.blockBothWays(replicaIds, listOtherReplicas(replicaIds));
     }
 
+    public boolean hasLimitedDisks() {
+        return processes.getReplica(1).getLimitedDisk().isPresent();
+    }
+
+    /** Leaves each of the limited disks {@code freeBytes}, until {@link #releaseDiskSpace}. */
+    public void fillDisks(List<Integer> replicaIds, long freeBytes) {
+        eventLog.accept("fill the disks of " + replicaIds + " to freeBytes=" + freeBytes);
+        replicaIds.forEach(replicaId ->
+                processes.getReplica(replicaId).getLimitedDisk().orElseThrow().takeSpace(freeBytes));
+    }
+
+    public void releaseDiskSpace() {
+        processes.getReplicas().forEach(replica -> replica.getLimitedDisk().ifPresent(LimitedDisk::releaseSpace));
+    }
+
     public void eraseData(int replicaId) {
         killReplicas(List.of(replicaId));
         eventLog.accept("erase " + replicaId);
@@ -143,10 +159,11 @@ public final class FaultCluster implements AutoCloseable {
         processes.getReplica(replicaId).eraseRuntimeFiles();
     }
 
-    /** Heals the network, resumes and starts all replicas, and waits until all have caught up. */
+    /** Heals the network and the disks, resumes and starts all replicas, and waits until all have caught up. */
     public void recoverAll() {
         eventLog.accept("heal");
         network.healAll();
+        releaseDiskSpace();
         processes.getReplicas().forEach(ReplicaProcess::resume);
         startReplicas(monitor.listReplicaIds());
         monitor.waitUntilAllServeAndVote();

@@ -38,7 +38,10 @@ public final class FaultSchedule {
         KILL_DURING_RECOVERY,
         INTERRUPT_REJOIN,
         KILL_DURING_CHECKPOINT,
-        TAKEOVER
+        TAKEOVER,
+        FILL_MINORITY_DISKS,
+        FILL_ALL_DISKS,
+        FILL_DISKS_DURING_REJOIN
     }
 
     private static final int MAX_CHECKPOINT_POLL_COUNT = 200;
@@ -52,6 +55,10 @@ public final class FaultSchedule {
     private static final Set<Fault> FAULTS_WITH_OWN_REJOIN =
             EnumSet.of(Fault.ERASE, Fault.ROLLBACK_BY_REPLACING, Fault.ROLLBACK_IN_PLACE, Fault.KILL_DURING_RECOVERY);
 
+    /** These are left out unless the disks are limited. */
+    private static final Set<Fault> DISK_SPACE_FAULTS =
+            EnumSet.of(Fault.FILL_MINORITY_DISKS, Fault.FILL_ALL_DISKS, Fault.FILL_DISKS_DURING_REJOIN);
+
     private static final int SLOW_RECOVERY_BYTES_PER_SECOND = 8_000_000;
 
     private final FaultCluster cluster;
@@ -61,6 +68,7 @@ public final class FaultSchedule {
     private final Consumer<String> eventLog;
     private final Random random;
     private final RejoinFaults rejoinFaults;
+    private final DiskSpaceFaults diskSpaceFaults;
     private final int maxMinoritySize;
     private final List<Fault> remainingFaults = new ArrayList<>();
 
@@ -73,6 +81,7 @@ public final class FaultSchedule {
         monitor = cluster.getMonitor();
         random = new Random(Hashes.mixBits(seed));
         rejoinFaults = new RejoinFaults(cluster, load, findings, random);
+        diskSpaceFaults = new DiskSpaceFaults(cluster, load, random);
         maxMinoritySize = monitor.listReplicaIds().size() / 2;
     }
 
@@ -81,6 +90,11 @@ public final class FaultSchedule {
         if (remainingFaults.isEmpty()) {
             remainingFaults.addAll(List.of(Fault.values()));
             remainingFaults.addAll(Collections.nCopies(EXTRA_REJOIN_FAULT_COUNT, Fault.INTERRUPT_REJOIN));
+            if (cluster.hasLimitedDisks()) {
+                remainingFaults.addAll(Collections.nCopies(EXTRA_REJOIN_FAULT_COUNT, Fault.FILL_DISKS_DURING_REJOIN));
+            } else {
+                remainingFaults.removeAll(DISK_SPACE_FAULTS);
+            }
             Collections.shuffle(remainingFaults, random);
         }
         Fault fault = remainingFaults.removeLast();
@@ -107,6 +121,9 @@ public final class FaultSchedule {
             case KILL_DURING_RECOVERY -> interruptRecovery(minority);
             case KILL_DURING_CHECKPOINT -> killDuringCheckpoint(minority);
             case TAKEOVER -> killBesideStandbys(random.nextInt(3) == 0 ? monitor.listReplicaIds() : minority);
+            case FILL_MINORITY_DISKS -> diskSpaceFaults.fillMinority(minority);
+            case FILL_ALL_DISKS -> diskSpaceFaults.fillAll();
+            case FILL_DISKS_DURING_REJOIN -> diskSpaceFaults.fillDuringRejoin(minority);
         }
         rejoinStoppedReplicas(fault);
         cluster.recoverAll();

@@ -30,6 +30,11 @@ final class BlockingCaller {
         }
 
         @Override
+        public boolean canGrowState() {
+            return command.canGrowState();
+        }
+
+        @Override
         public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
             long field = Deadlines.pack(Deadlines.getDeadline(deadline), Session.REQUEST_TIMEOUT.toMillis());
             command.encode(writer, requestIdHigh, requestIdLow, field);

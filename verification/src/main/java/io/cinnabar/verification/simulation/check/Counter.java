@@ -54,6 +54,7 @@ public enum Counter {
     LEADERSHIP_TRANSFERS,
     IO_ERRORS,
     FULL_DISKS,
+    TIGHT_DISK_REJOINS,
     BIT_FLIPS,
     READ_ERRORS,
     READ_OUTAGES,

@@ -13,6 +13,7 @@ import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.checkpoint.UncertainCommitException;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.file.UnreadableFileException;
@@ -289,7 +290,12 @@ public final class SimulatedMachine {
         long incarnation = context.random().nextLong();
         Executor background = threads.getExecutors().background();
         ReplicaStorage storage = ReplicaStorage.open(disk, identity, profile.settings(), stateMachines, background);
-        SimulatedFence fence = new SimulatedFence(identity, storage.directory(), background, incarnation, wallClock);
+        SimulatedFence fence = new SimulatedFence(
+                identity,
+                storage.directory(),
+                storage.deferredWrites().wrapExecutor(background),
+                incarnation,
+                wallClock);
         ReplicaEnvironment environment = new ReplicaEnvironment(
                 identity,
                 stateMachines,
@@ -359,17 +365,24 @@ public final class SimulatedMachine {
             exit();
             return;
         }
+        if (failure instanceof DiskFullException && process == null) {
+            // A real process waits, and opens its files again.
+            context.trace("replica %d: the start waits: %s", getId(), failure);
+            context.counters().increment(Counter.FULL_DISKS);
+            exit();
+            return;
+        }
         Throwable cause = failure instanceof UncertainCommitException ? failure.getCause() : failure;
         String message = String.valueOf(cause);
-        boolean isIoError = message.endsWith("Input/output error");
+
         if (!(cause instanceof StorageException exception)
                 || (cause instanceof DamagedFileException && !(cause instanceof UnreadableFileException))
-                || !(isIoError || message.endsWith("No space left on device"))) {
+                || !message.endsWith("Input/output error")) {
             throw new Violation(
                     Invariant.NO_UNEXPECTED_EXCEPTION, "replicaId=%d threw %s".formatted(getId(), failure), failure);
         }
         context.trace("replica %d: %s", getId(), message);
-        context.counters().increment(isIoError ? Counter.IO_ERRORS : Counter.FULL_DISKS);
+        context.counters().increment(Counter.IO_ERRORS);
         storageFailure = exception;
         exit();
     }

@@ -2,6 +2,7 @@ package io.cinnabar.verification.simulation.cluster;
 
 import io.cinnabar.replica.ReplicaExecutors;
 import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.Invariant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ final class SimulatedThreads {
     private final long[] stallEndNanos = new long[ExecutorKind.values().length];
     private final long[] completedCounts = new long[ExecutorKind.values().length];
     private final List<Runnable> pausedSteps = new ArrayList<>();
+    private final List<Runnable> deferredListeners = new ArrayList<>();
+    private boolean isMetadataDeferred;
     private boolean isPaused;
     private boolean isStopped;
 
@@ -93,11 +96,20 @@ final class SimulatedThreads {
     }
 
     private Runnable attachMetadataListeners(Runnable write) {
-        List<Runnable> listeners = List.copyOf(metadataListeners);
-        metadataListeners.clear();
+        // The next task after a write that found no space repeats that write.
+        List<Runnable> source = isMetadataDeferred ? deferredListeners : metadataListeners;
+        List<Runnable> listeners = List.copyOf(source);
+        source.clear();
+        isMetadataDeferred = false;
         return () -> {
+            long refusedCount = disk.getRefusedOperationCount();
             write.run();
-            listeners.forEach(Runnable::run);
+            if (disk.getRefusedOperationCount() == refusedCount) {
+                listeners.forEach(Runnable::run);
+            } else {
+                deferredListeners.addAll(listeners);
+                isMetadataDeferred = true;
+            }
         };
     }
 
@@ -112,12 +124,17 @@ final class SimulatedThreads {
             schedule(kind, stallNanos, task);
         } else {
             long accessCount = disk.getAccessCount();
+            long refusedCount = disk.getRefusedOperationCount();
             taskRunner.accept(task);
             if (kind == ExecutorKind.CORE && !isStopped && disk.getAccessCount() != accessCount) {
                 throw Invariant.NO_IO_ON_CORE.createViolation(
                         "a core task accessed directory=%s", disk.getDirectoryPath());
             }
-            completedCounts[kind.ordinal()]++;
+            if (disk.getRefusedOperationCount() == refusedCount) {
+                completedCounts[kind.ordinal()]++;
+            } else {
+                context.counters().increment(Counter.FULL_DISKS);
+            }
         }
     }
 

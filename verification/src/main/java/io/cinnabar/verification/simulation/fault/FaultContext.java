@@ -50,6 +50,14 @@ final class FaultContext {
         isStopped = true;
     }
 
+    boolean canInjectFault() {
+        return !isStopped && !isDivergenceUndetected() && !dataFaults.hasHiddenRollback();
+    }
+
+    boolean isDivergenceUndetected() {
+        return cluster.getMachines().stream().anyMatch(SimulatedMachine::mayDiverge);
+    }
+
     void incrementCounter(Counter counter) {
         context.counters().increment(counter);
     }
@@ -86,5 +94,6 @@ final class FaultContext {
         machine.getDisk().cancelFaults();
         machine.getDisk().setUnreadableFiles(_ -> false);
         machine.getDisk().setCapacityBytes(Long.MAX_VALUE);
+        machine.getDisk().setMaxFileCount(Integer.MAX_VALUE);
     }
 }

@@ -89,7 +89,7 @@ public final class FaultInjector {
 
     /** Returns how many replicas may fail so that a majority of undamaged ones remains. */
     public int countSpareReplicas() {
-        return isDivergenceUndetected()
+        return faults.isDivergenceUndetected()
                 ? 0
                 : cluster.getToleratedFaultCount()
                         - cluster.listMachines(dataFaults::isVictim).size();
@@ -99,7 +99,7 @@ public final class FaultInjector {
         context.events().schedule(random.nextLong(2 * intervalNanos), () -> {
             if (!faults.isStopped()) {
                 dataFaults.releaseRecoveredVictims();
-                if (isDivergenceUndetected()) {
+                if (faults.isDivergenceUndetected()) {
                     FaultKind.CHECKPOINT_REQUEST.inject(faults, context.drawElement(cluster.getMachines()));
                 } else if (!dataFaults.hasHiddenRollback()) {
                     context.drawElement(kinds).inject(faults, drawTarget());
@@ -109,18 +109,10 @@ public final class FaultInjector {
         });
     }
 
-    private boolean canInjectFault() {
-        return !faults.isStopped() && !isDivergenceUndetected() && !dataFaults.hasHiddenRollback();
-    }
-
-    private boolean isDivergenceUndetected() {
-        return cluster.getMachines().stream().anyMatch(SimulatedMachine::mayDiverge);
-    }
-
     /** A repair is too short for faults at random times to hit it often. */
     private void interruptRepair(SimulatedMachine machine) {
         context.events().schedule(context.drawLogUniform(1000, 300 * MILLISECOND), () -> {
-            if (canInjectFault() && random.nextBoolean()) {
+            if (faults.canInjectFault() && random.nextBoolean()) {
                 context.drawElement(List.of(FaultKind.CRASH, FaultKind.POWER_LOSS, FaultKind.CRASH_IN_WRITE))
                         .inject(faults, machine);
             }
@@ -129,7 +121,7 @@ public final class FaultInjector {
 
     /** So are a skip and its gap, which is therefore often prolonged. */
     private void handleSkip(SimulatedMachine machine) {
-        if (canInjectFault() && random.nextBoolean()) {
+        if (faults.canInjectFault() && random.nextBoolean()) {
             network.setBulkBlocked(true);
             faults.scheduleEnd(() -> network.setBulkBlocked(false));
         }
@@ -139,7 +131,7 @@ public final class FaultInjector {
     /** The delay ranges from before the marker's write to the end of a transfer. */
     private void interruptGap(SimulatedMachine machine) {
         context.events().schedule(context.drawLogUniform(20_000, 500 * MILLISECOND), () -> {
-            if (canInjectFault() && machine.hasGap()) {
+            if (faults.canInjectFault() && machine.hasGap()) {
                 injectFaultAtGap(machine, context.drawElement(cluster.listMachines(other -> !other.equals(machine))));
                 interruptGap(machine);
             }
@@ -196,7 +188,7 @@ public final class FaultInjector {
         if (!machine.isRunning() && context.drawChance(0.2)) {
             machine.setProfile(MachineProfile.draw(context));
         }
-        if (!machine.isRunning() && canInjectFault() && context.drawChance(0.3)) {
+        if (!machine.isRunning() && faults.canInjectFault() && context.drawChance(0.3)) {
             FaultKind kind = context.drawElement(kinds);
             if (kind == FaultKind.CRASH_IN_WRITE || kind == FaultKind.IO_ERROR) {
                 kind.inject(faults, machine); // It is likely to hit the start itself.

@@ -22,6 +22,8 @@ enum FaultKind {
     REPEATED_READ_ERROR(new ReadErrorFault(/* isRepeated= */ true)),
     READ_OUTAGE(new ReadOutageFault()),
     FULL_DISK(new FullDiskFault()),
+    NO_INODES(new NoInodesFault()),
+    TIGHT_DISK_REJOIN(new TightDiskRejoinFault()),
     CLOCK_JUMP(new ClockJumpFault()),
     BIT_FLIP(new BitFlipFault()),
     ERASURE(new ErasureFault()),

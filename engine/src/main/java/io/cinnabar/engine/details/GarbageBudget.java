@@ -1,0 +1,35 @@
+package io.cinnabar.engine.details;
+
+/**
+ * The disk space for garbage in the details files.
+ *
+ * @param spareBytes by how much the garbage may grow; if negative, by how much it must shrink
+ * @param headroomBytes how far {@code spareBytes} can fall below zero until the disk is full
+ */
+public record GarbageBudget(long spareBytes, long headroomBytes) {
+    public static final GarbageBudget UNLIMITED = withoutUrgency(Long.MAX_VALUE);
+
+    private static final int NORMAL_AMPLIFICATION = 4;
+    private static final int FULL_DISK_AMPLIFICATION = 64;
+
+    /** Returns a budget whose collections copy no more for each byte freed than those of a large disk. */
+    public static GarbageBudget withoutUrgency(long spareBytes) {
+        return new GarbageBudget(spareBytes, Long.MAX_VALUE);
+    }
+
+    public GarbageBudget subtractBytes(long byteCount) {
+        return new GarbageBudget(spareBytes - byteCount, headroomBytes);
+    }
+
+    /**
+     * Returns the most bytes that are worth copying for each byte freed. Once half of the headroom is gone, that doubles
+     * whenever the rest halves, since scattered cancellations must be able to free a full disk.
+     */
+    double computeMaxAmplification() {
+        double remainingBytes = Math.max(1, (double) headroomBytes + spareBytes);
+        return Math.clamp(
+                NORMAL_AMPLIFICATION * (headroomBytes / 2.0) / remainingBytes,
+                NORMAL_AMPLIFICATION,
+                FULL_DISK_AMPLIFICATION);
+    }
+}
