@@ -14,12 +14,14 @@ import java.util.zip.CRC32C;
  * there is one with the image's {@code i32 length, i64 hash}, one for each chunk of its lines, and an empty one. Then
  * come frames with the records of exactly the details that the images refer to, by ascending id, and an empty one.
  *
+ * @param formatVersion that of the state and the file, so the previous release restores it until an upgrade is finalized
  * @param clusterId the cluster that the backup was taken from
  * @param isUnauthenticated whether that cluster is known to have run without TLS and tokens; false before version 3
  * @param completeLogTime the backup has every acknowledged command before it; the time of the point before version 4
  * @param stateBytes the bytes of all images and details
  */
 public record BackupHeader(
+        int formatVersion,
         UUID clusterId,
         boolean isUnauthenticated,
         LogPoint point,
@@ -35,12 +37,10 @@ public record BackupHeader(
     /** "CNBACKUP" in ASCII. */
     private static final long MAGIC = 0x50554B4341424E43L;
 
-    /** From version 3, the upper half of its four bytes holds flags. */
-    private static final int VERSION = FormatVersion.CURRENT;
-
     private static final int FIRST_IMAGE_VERSION = 3;
     private static final int FIRST_VERSION_WITH_COMPLETE_TIME = 4;
 
+    /** From version 3, two bytes of flags follow the version. */
     private static final int UNAUTHENTICATED_FLAG = 1;
 
     /** Returns the length of a header from its first {@link #MIN_LENGTH} bytes. */
@@ -55,13 +55,14 @@ public record BackupHeader(
         }
         int version = reader.readUnsignedShort();
         int flags = reader.readUnsignedShort();
-        if (version < 1 || version > VERSION) {
-            throw new MalformedMessageException(
-                    "it has format version=%d, but this release reads versions 1 to %d".formatted(version, VERSION));
+        if (version < 1 || version > FormatVersion.CURRENT) {
+            throw new MalformedMessageException("it has format version=%d, but this release reads versions 1 to %d"
+                    .formatted(version, FormatVersion.CURRENT));
         }
         UUID clusterId = new UUID(reader.readLong(), reader.readLong());
         LogPoint point = LogPoint.decode(reader);
         BackupHeader header = new BackupHeader(
+                version,
                 clusterId,
                 (flags & UNAUTHENTICATED_FLAG) != 0,
                 point,
@@ -81,7 +82,7 @@ public record BackupHeader(
     }
 
     byte[] encode() {
-        ByteWriter writer = new ByteWriter(LENGTH).writeLong(MAGIC).writeShort(VERSION);
+        ByteWriter writer = new ByteWriter(LENGTH).writeLong(MAGIC).writeShort(formatVersion);
         writer.writeShort(isUnauthenticated ? UNAUTHENTICATED_FLAG : 0);
         writer.writeLong(clusterId.getMostSignificantBits()).writeLong(clusterId.getLeastSignificantBits());
         point.encode(writer);

@@ -9,6 +9,7 @@ import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
@@ -36,6 +37,7 @@ final class BackupSource implements AutoCloseable {
     private @Nullable SynchronousEngine engine;
     private LogPoint point;
     private long completeLogTime;
+    private int stateFormatVersion;
 
     BackupSource(CheckpointStore store, Checkpoint checkpoint) {
         this(new SingleCheckpoint(store, checkpoint), Long.MAX_VALUE);
@@ -46,7 +48,12 @@ final class BackupSource implements AutoCloseable {
         this.stored = stored;
         checkpoint = stored.getCheckpoint();
         point = checkpoint.getPoint();
+        stateFormatVersion = Math.max(SoftwareVersion.FORMAT_VERSIONS.min(), checkpoint.getFormatVersion());
         completeLogTime = Math.min(point.logTime(), committedLogTime);
+    }
+
+    int getFormatVersion() {
+        return stateFormatVersion;
     }
 
     LogPoint getPoint() {
@@ -137,7 +144,7 @@ final class BackupSource implements AutoCloseable {
 
     /** Executes a command that is in no log, after the last entry. */
     void executeCommand(Command<?> command) {
-        SynchronousEngine target = prepareEngine(FormatVersion.CURRENT);
+        SynchronousEngine target = prepareEngine(stateFormatVersion);
         ByteWriter request = new ByteWriter();
         command.encode(request, point.logTime(), point.position(), point.logTime());
         buffer.truncate(0);
@@ -170,6 +177,7 @@ final class BackupSource implements AutoCloseable {
                     "the log has formatVersion=%d of release 0.1: back it up with `cinnabar salvage`, without any converted directory"
                             .formatted(formatVersion));
         }
+        stateFormatVersion = Math.max(stateFormatVersion, formatVersion);
         SynchronousEngine loaded = loadEngine();
         loaded.setFormatVersion(formatVersion);
         return loaded;

@@ -62,6 +62,7 @@ final class BackupWriter {
             writer.writeDetails();
             progress.onProgress(writer.expectedBytes, writer.expectedBytes);
             BackupHeader header = new BackupHeader(
+                    source.getFormatVersion(),
                     clusterId,
                     isUnauthenticated,
                     source.getPoint(),

@@ -8,6 +8,7 @@ import io.cinnabar.cli.bench.DevCommand;
 import io.cinnabar.cli.cluster.CheckpointCommand;
 import io.cinnabar.cli.cluster.StatusCommand;
 import io.cinnabar.cli.cluster.TransferLeaderCommand;
+import io.cinnabar.cli.cluster.UpgradeCommand;
 import io.cinnabar.cli.inventory.ListDeparturesCommand;
 import io.cinnabar.cli.inventory.ManifestCommand;
 import io.cinnabar.cli.inventory.OperateCommand;
@@ -137,6 +138,7 @@ public final class Main {
         subcommands.put("backup", () -> new BackupCommand());
         subcommands.put("restore", () -> new RestoreCommand());
         subcommands.put("salvage", () -> new SalvageCommand());
+        subcommands.put("upgrade", () -> new UpgradeCommand());
         subcommands.put("migrate", () -> new MigrateCommand());
         subcommands.put("replace", () -> new ReplaceCommand());
         subcommands.put("force-vote", () -> new ForceVoteCommand());

@@ -9,10 +9,10 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The result of running the command line in this process. */
-record Invocation(int exitCode, String out, String err) {
+public record Invocation(int exitCode, String out, String err) {
     private static final JsonMapper MAPPER = new JsonMapper();
 
-    static Invocation run(String... arguments) {
+    public static Invocation run(String... arguments) {
         return run(Main.createCommandLine(arguments), arguments);
     }
 
@@ -26,17 +26,17 @@ record Invocation(int exitCode, String out, String err) {
         return new Invocation(exitCode, out.toString(), err.toString());
     }
 
-    Invocation assertExitCode(int expected) {
+    public Invocation assertExitCode(int expected) {
         assertThat(exitCode).as(out + err).isEqualTo(expected);
         return this;
     }
 
     /** Returns the value at a JSON pointer in the output. */
-    JsonNode getNode(String pointer) {
+    public JsonNode getNode(String pointer) {
         return MAPPER.readTree(out).requiredAt(pointer);
     }
 
-    String getText(String pointer) {
+    public String getText(String pointer) {
         return getNode(pointer).asString();
     }
 }

@@ -89,6 +89,15 @@ public final class Engine implements AutoCloseable {
         return pending;
     }
 
+    public int getFormatVersion() {
+        return formatVersion;
+    }
+
+    /** Sets the {@link FormatVersion} of later reads and snapshots, which is at least that of every dispatched entry. */
+    public void setFormatVersion(int newFormatVersion) {
+        formatVersion = newFormatVersion;
+    }
+
     public boolean isStarted() {
         return dispatcher != null;
     }
@@ -154,7 +163,7 @@ public final class Engine implements AutoCloseable {
         if (dispatcher == null || state.isClosed()) {
             throw new IllegalStateException("the engine is not started, or closed");
         }
-        return dispatcher.openSnapshot(formatVersion);
+        return dispatcher.openSnapshot();
     }
 
     /** Ends the {@link StateMachine#isSnapshotScan snapshot scans} that retain overwritten lines. */
@@ -226,7 +235,8 @@ public final class Engine implements AutoCloseable {
         formatVersion = stateFormatVersion;
         details = origin.details();
         installer = origin.installer();
-        dispatcher = new Dispatcher(origin, stateMachines, settings, executors, () -> progressListener.run());
+        dispatcher = new Dispatcher(
+                origin, stateMachines, settings, executors, this::getFormatVersion, () -> progressListener.run());
     }
 
     /** Workers would build them in the order of a backlog's dependencies, and so mostly one at a time. */

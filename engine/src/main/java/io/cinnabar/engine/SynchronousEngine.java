@@ -89,7 +89,7 @@ public final class SynchronousEngine implements AutoCloseable {
     public void executeRead(byte[] array, int offset, long logTime, ByteWriter result) {
         requireOpen();
         if (!stateMachine.isSnapshotScan(array, offset)) {
-            executor.executeRead(array, offset, logTime, result);
+            executor.executeRead(array, offset, logTime, FormatVersion.CURRENT, result);
             return;
         }
         scans.writePage(array, offset, logTime, result);

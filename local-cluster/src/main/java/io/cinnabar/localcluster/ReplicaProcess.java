@@ -45,7 +45,7 @@ public final class ReplicaProcess implements AutoCloseable {
 
     /** Creates a replica that is not running. Its output will be appended to {@code logFile}. */
     public ReplicaProcess(List<String> command, Path dataDirectory, Path logFile) {
-        this.command = List.copyOf(command);
+        this.command = new ArrayList<>(command);
         this.dataDirectory = dataDirectory;
         this.logFile = logFile;
     }
@@ -124,6 +124,11 @@ public final class ReplicaProcess implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Sets the program of later starts, such as the launcher of another release. */
+    public synchronized void setLauncher(Path launcher) {
+        command.set(0, launcher.toString());
     }
 
     /** Returns whether the process exists, paused or not. */

@@ -26,7 +26,7 @@ final class MergedConversion implements AutoCloseable {
     private final InventoryConversion conversion;
     private final @Nullable String loss;
     private long committedLogTime;
-    private int formatVersion = FormatVersion.CURRENT;
+    private int formatVersion = FormatVersion.V7;
 
     /** Changes no file. */
     MergedConversion(List<FileSystem> directories, List<ScannedLog> logs, int maxTableBytes) {

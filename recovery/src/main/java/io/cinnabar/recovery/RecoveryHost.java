@@ -22,6 +22,9 @@ public interface RecoveryHost {
 
     MemoryUsage getMemoryUsage();
 
+    /** Returns the cluster's version, which is at least that of any state that a peer has offered. */
+    int getFormatVersion();
+
     /** Returns the state at the last dispatched entry. */
     Snapshot openSnapshot();
 

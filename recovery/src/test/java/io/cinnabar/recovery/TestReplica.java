@@ -262,6 +262,11 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     @Override
+    public int getFormatVersion() {
+        return FormatVersion.CURRENT;
+    }
+
+    @Override
     public Snapshot openSnapshot() {
         return engine.openSnapshot();
     }

@@ -160,6 +160,11 @@ final class RecoveryDriver implements RecoveryHost {
     }
 
     @Override
+    public int getFormatVersion() {
+        return proposals.getFormatVersion();
+    }
+
+    @Override
     public Snapshot openSnapshot() {
         return applier.getEngine().openSnapshot();
     }

@@ -311,12 +311,21 @@ public final class Replica implements RequestHandler, AutoCloseable {
         registry.registerAdminAction(Action.CHECKPOINT, _ -> proposals.propose(EntryType.CHECKPOINT, NO_PAYLOAD));
         registry.registerAdminAction(Action.TRANSFER_LEADERSHIP, leadership::transferLeadership);
         registry.registerAdminAction(Action.VERIFY_DETAILS, state::verifyDetailsFile);
+        registry.registerAdminAction(Action.FINALIZE_UPGRADE, this::finalizeUpgrade);
         registry.addStatusWarning(recovery::describeProgress);
         registry.addStatusWarning(() -> state.needsDetailsRepair()
                 ? "Some details are damaged or unreadable, and no peer has supplied them yet."
                 : null);
         registry.addStatusWarning(health::findClockWarning);
         observer.registerComponents(registry);
+    }
+
+    private void finalizeUpgrade(int version) {
+        if (version <= environment.version().getRange().max()) {
+            storage.deferredWrites()
+                    .wrapExecutor(environment.executors().metadata())
+                    .execute(() -> environment.version().raiseTo(version));
+        }
     }
 
     /**
@@ -501,7 +510,10 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 startMillis,
                 state.getDigestMonitor().getLocalDigests(),
                 recovery.getStatus(),
-                health.getHealth(condition.isComplete(), registry.listStatusWarnings()));
+                health.getHealth(
+                        condition.isComplete(),
+                        registry.listStatusWarnings(),
+                        environment.version().getRange()));
     }
 
     private final class ApplierListener implements StateApplier.Listener {

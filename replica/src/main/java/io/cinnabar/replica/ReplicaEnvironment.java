@@ -1,5 +1,6 @@
 package io.cinnabar.replica;
 
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.storage.file.FileSystem;
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
  * @param wallClock milliseconds since the epoch, which may jump
  * @param uptimeMillis how long the process had run before the replica was created
  * @param incarnation random for every start
+ * @param version that of the data directory, which the transport shares
  */
 public record ReplicaEnvironment(
         DirectoryIdentity identity,
@@ -24,7 +26,8 @@ public record ReplicaEnvironment(
         LongSupplier nanoClock,
         LongSupplier wallClock,
         long uptimeMillis,
-        long incarnation) {
+        long incarnation,
+        ClusterVersion version) {
 
     public int getReplicaId() {
         return identity.replicaId();

@@ -7,6 +7,7 @@ import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.api.metrics.ReplicaMonitor;
 import io.cinnabar.backup.BackupLinkPurger;
 import io.cinnabar.client.transport.Transport;
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.StateMachine;
@@ -146,7 +147,8 @@ public final class Server implements AutoCloseable {
                     storage.directory()::writeMembers,
                     storage.deferredWrites().wrapExecutor(threads.startSerialExecutor("members")),
                     incarnation.join(),
-                    System::currentTimeMillis);
+                    System::currentTimeMillis,
+                    storage.directory().getClusterVersion());
             ReplicaEnvironment environment = new ReplicaEnvironment(
                     configuration.getIdentity(),
                     stateMachines,
@@ -156,7 +158,8 @@ public final class Server implements AutoCloseable {
                     System::nanoTime,
                     System::currentTimeMillis,
                     runtime.getUptime() - startUptimeMillis,
-                    incarnation.join());
+                    incarnation.join(),
+                    storage.directory().getClusterVersion());
             replica = Replica.start(
                     environment,
                     configuration.settings(),
@@ -284,7 +287,8 @@ public final class Server implements AutoCloseable {
                     _ -> {},
                     background,
                     new SecureRandom().nextLong(),
-                    System::currentTimeMillis);
+                    System::currentTimeMillis,
+                    ClusterVersion.createUnstored());
             transport.start(witness, unstoredMembers, listenAddress);
             return witness.waitForCommits();
         } catch (IOException e) {

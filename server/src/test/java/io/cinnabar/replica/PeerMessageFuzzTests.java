@@ -3,6 +3,7 @@ package io.cinnabar.replica;
 import static io.cinnabar.server.fuzz.Fuzzer.fuzzParser;
 import static io.cinnabar.server.fuzz.Samples.encodeValue;
 
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.admin.StateDigest;
@@ -26,7 +27,16 @@ import org.junit.jupiter.api.Test;
 
 class PeerMessageFuzzTests {
     private static final ReplicaEnvironment ENVIRONMENT = new ReplicaEnvironment(
-            new DirectoryIdentity(new UUID(1, 2), 1, 3), null, null, null, null, () -> 0, () -> 0, 0, 1);
+            new DirectoryIdentity(new UUID(1, 2), 1, 3),
+            null,
+            null,
+            null,
+            null,
+            () -> 0,
+            () -> 0,
+            0,
+            1,
+            ClusterVersion.createUnstored());
 
     // Decoding uses none of the components, and the tasks for them are only counted.
     private int decodedCount;

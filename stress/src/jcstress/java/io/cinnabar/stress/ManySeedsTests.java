@@ -15,7 +15,7 @@ class ManySeedsTests {
     void manySeedsPass() throws InterruptedException {
         // The races of jcstress may be running beside this, and need two free cores.
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 2, 16);
-        SimulationRunner.Report report = SimulationRunner.runSeeds(1, SEED_COUNT, threadCount);
+        SimulationRunner.Report report = SimulationRunner.runSeeds(1, SEED_COUNT, /* hasUpgrade= */ false, threadCount);
 
         assertThat(report.failures()).isEmpty();
         assertThat(report.seedCount()).isEqualTo(SEED_COUNT);

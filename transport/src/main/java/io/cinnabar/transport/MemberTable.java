@@ -72,27 +72,6 @@ public final class MemberTable {
                 ClusterVersion.createUnstored());
     }
 
-    public MemberTable(
-            ClusterConfiguration configuration,
-            int replicaId,
-            long generation,
-            byte[] stored,
-            Consumer<byte[]> store,
-            Executor background,
-            long processId,
-            LongSupplier wallClock) {
-        this(
-                configuration,
-                replicaId,
-                generation,
-                stored,
-                store,
-                background,
-                processId,
-                wallClock,
-                ClusterVersion.createUnstored());
-    }
-
     /**
      * @param generation that of this machine
      * @param stored the last content that {@code store} received, or empty

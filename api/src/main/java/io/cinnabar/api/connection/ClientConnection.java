@@ -248,7 +248,7 @@ final class ClientConnection extends FramedConnection {
         reader.requireEnd();
         if (request.action() != AdminRequest.Action.GET_STATUS && role != Role.ADMIN) {
             sendInvalid(frameId, List.of(RequestValidator.createForbidden(0, role, Role.ADMIN)));
-        } else if (request.action() != AdminRequest.Action.VERIFY_DETAILS
+        } else if (request.action() == AdminRequest.Action.TRANSFER_LEADERSHIP
                 && request.argument() > context.listMembers().size()) {
             String message = "replicaId=%d is outside 0..%d"
                     .formatted(request.argument(), context.listMembers().size());

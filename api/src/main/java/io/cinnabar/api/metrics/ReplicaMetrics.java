@@ -119,6 +119,10 @@ public final class ReplicaMetrics {
                         "certificate_expiry_timestamp_seconds",
                         "When the replica's or the authority's certificate expires; NaN without TLS.",
                         expiryTime == null ? Double.NaN : (double) expiryTime.getEpochSecond()),
+                createGauge(
+                        "cluster_version",
+                        "The format version that the replica writes.",
+                        health.formatVersions().min()),
                 InfoSnapshot.builder()
                         .name(PREFIX + "build")
                         .help("The replica's software version.")

@@ -940,6 +940,8 @@ components:
         sales: {$ref: '#/components/schemas/SalesState'}
         disk_stalled: {type: boolean, description: Whether a sync hangs.}
         version: {type: string, description: Of the replica's software.}
+        cluster_version: {type: integer, description: The format version that the replica writes.}
+        max_cluster_version: {type: integer, description: The last format version of its software.}
         certificate_expiry_time: {$ref: '#/components/schemas/Time'}
         commit_index: {$ref: '#/components/schemas/Count'}
         applied_index: {$ref: '#/components/schemas/Count'}

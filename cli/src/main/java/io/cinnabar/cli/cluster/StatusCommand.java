@@ -11,6 +11,7 @@ import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.protocol.admin.UpgradeState;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -34,6 +35,7 @@ public final class StatusCommand extends AdminCommand {
     private record ClusterView(
             @Nullable Integer leaderId,
             int servingCount,
+            @Nullable Integer clusterVersion,
             @JsonUnwrapped ClusterHealth health,
             @Nullable Long differingDigestIndex,
             List<ReplicaView> replicas) {}
@@ -54,6 +56,8 @@ public final class StatusCommand extends AdminCommand {
             SalesState sales,
             boolean diskStalled,
             String version,
+            int clusterVersion,
+            int maxClusterVersion,
             @Nullable Instant certificateExpiryTime,
             long commitIndex,
             long appliedIndex,
@@ -92,6 +96,7 @@ public final class StatusCommand extends AdminCommand {
                         .map(ReplicaStatus::replicaId)
                         .orElse(null),
                 (int) answers.stream().filter(ReplicaStatus::isServing).count(),
+                answers.isEmpty() ? null : UpgradeState.evaluate(answers).clusterVersion(),
                 ClusterHealth.evaluate(answers, members.size(), Instant.now()),
                 digests.hasDifference() ? digests.getIndex() : null,
                 members.stream()
@@ -125,6 +130,8 @@ public final class StatusCommand extends AdminCommand {
                         health.sales(),
                         health.isDiskStalled(),
                         health.version(),
+                        health.formatVersions().min(),
+                        health.formatVersions().max(),
                         health.getCertificateExpiryTime(),
                         status.commitIndex(),
                         status.appliedIndex(),
@@ -181,6 +188,9 @@ public final class StatusCommand extends AdminCommand {
             if (replica.error() != null) {
                 out.printf("replica %d: %s%n", replica.replicaId(), Table.removeControlCharacters(replica.error()));
             }
+        }
+        if (cluster.clusterVersion() != null) {
+            out.printf("cluster version %d%n", cluster.clusterVersion());
         }
         ClusterHealth health = cluster.health();
         health.warnings().forEach(warning -> out.println("warning: " + warning));

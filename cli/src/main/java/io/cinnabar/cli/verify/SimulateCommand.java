@@ -41,6 +41,9 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "N", description = "The number of seeds that run at once.")
     private int threadCount = Runtime.getRuntime().availableProcessors();
 
+    @Option(names = "--upgrade", description = "Mixes the last two format versions, and finalizes amid the faults.")
+    private boolean hasUpgrade;
+
     @Option(names = "--trace", description = "Prints the faults and the replicas' logs of a single seed.")
     private boolean isTraced;
 
@@ -58,7 +61,7 @@ final class SimulateCommand implements Callable<Integer> {
     }
 
     private boolean runSingleSeed(PrintWriter output) {
-        Simulation.Outcome outcome = Simulation.runSeed(firstSeed, isTraced ? output::println : null);
+        Simulation.Outcome outcome = Simulation.runSeed(firstSeed, hasUpgrade, isTraced ? output::println : null);
         printCounters(output, outcome.counters());
         Violation violation = outcome.violation();
         if (violation != null) {
@@ -72,7 +75,7 @@ final class SimulateCommand implements Callable<Integer> {
 
     private boolean runSeeds(PrintWriter output) throws InterruptedException {
         long startNanos = System.nanoTime();
-        SimulationRunner.Report report = SimulationRunner.runSeeds(firstSeed, seedCount, threadCount);
+        SimulationRunner.Report report = SimulationRunner.runSeeds(firstSeed, seedCount, hasUpgrade, threadCount);
         printCounters(output, report.counters());
         for (Simulation.Outcome failure : report.failures()) {
             output.printf(

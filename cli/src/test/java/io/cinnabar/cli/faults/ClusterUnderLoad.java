@@ -26,6 +26,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -40,9 +44,11 @@ abstract class ClusterUnderLoad {
     static final DepartureId DEPARTURE = new DepartureId("scenario", LocalDate.of(2100, 1, 1));
 
     private static final int REQUESTS_PER_SECOND = 500;
+    private static final int SELLER_COUNT = 16;
 
     private final Findings findings = new Findings();
     private long purchaseCount;
+    private volatile boolean isSelling;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -117,5 +123,43 @@ abstract class ClusterUnderLoad {
         List<Integer> leader = List.of(monitor.waitForLeader().replicaId());
         return Stream.concat(leader.stream(), cluster.listOtherReplicas(leader).stream())
                 .toList();
+    }
+
+    /** Requires that no request of {@code seller} fails or is rejected while {@code action} runs. */
+    void sellWithoutFailureDuring(CinnabarClient seller, Runnable action) {
+        isSelling = true;
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            List<CompletableFuture<Long>> sellers = LongStream.rangeClosed(1, SELLER_COUNT)
+                    .mapToObj(sellerId ->
+                            CompletableFuture.supplyAsync(() -> sellUntilStopped(seller, sellerId), executor))
+                    .toList();
+            try {
+                action.run();
+            } finally {
+                isSelling = false;
+            }
+            assertThat(sellers)
+                    .allSatisfy(bookingCount -> assertThat(bookingCount.join()).isPositive());
+        }
+    }
+
+    /** Returns the number of bookings. Any failure or rejection throws. */
+    private long sellUntilStopped(CinnabarClient seller, long sellerId) {
+        long bookingCount = 0;
+        while (isSelling) {
+            Command.Buy purchase =
+                    new Command.Buy(new BookingId(sellerId, ++bookingCount), createLines(), new byte[16]);
+            BookingReference reference =
+                    seller.submit(purchase).join().getValue().reference();
+            assertThat(seller.submit(new Query.GetBooking(reference))
+                            .join()
+                            .getValue()
+                            .status())
+                    .isEqualTo(BookingStatus.PURCHASED);
+            seller.submit(new Command.Cancel(reference, Command.ANY_VERSION, Command.ALL_LINES))
+                    .join()
+                    .getValue();
+        }
+        return bookingCount;
     }
 }

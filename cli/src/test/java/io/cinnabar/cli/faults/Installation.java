@@ -26,10 +26,7 @@ final class Installation {
         if (!isInstalled) {
             Directories.delete(HOME);
             recordAotCache(copyLauncher(HOME));
-            Files.writeString(
-                    HOME.resolve("bin/replica.options"),
-                    "%n-Xms%1$d -Xmx%1$d -Xmn64m -XX:MaxDirectMemorySize=%1$d%n".formatted(REPLICA_HEAP_BYTES),
-                    StandardOpenOption.APPEND);
+            reduceHeap(HOME);
             System.setProperty("cinnabar.home", HOME.toString());
             isInstalled = true;
         }
@@ -46,6 +43,13 @@ final class Installation {
             }
         }
         return home.resolve("bin/cinnabar");
+    }
+
+    static void reduceHeap(Path home) throws IOException {
+        Files.writeString(
+                home.resolve("bin/replica.options"),
+                "%n-Xms%1$d -Xmx%1$d -Xmn64m -XX:MaxDirectMemorySize=%1$d%n".formatted(REPLICA_HEAP_BYTES),
+                StandardOpenOption.APPEND);
     }
 
     /** Precedes the reduction of the heap, because the recording runs three replicas in one process. */

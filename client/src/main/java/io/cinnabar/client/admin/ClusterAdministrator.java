@@ -1,6 +1,7 @@
 package io.cinnabar.client.admin;
 
 import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
@@ -118,6 +119,47 @@ public final class ClusterAdministrator {
         return waitForLeader(
                 leader -> targetId == 0 ? leader.replicaId() != former.replicaId() : leader.replicaId() == targetId,
                 "leadership did not move from replica=%d".formatted(former.replicaId()));
+    }
+
+    /**
+     * Raises the cluster version to the last one of the installed release, and returns it once every replica has stored
+     * it. The previous release cannot run afterwards. It is safe to repeat.
+     *
+     * @throws IllegalStateException if a replica does not answer or has an earlier release; nothing is changed then
+     */
+    public int finalizeUpgrade() throws InterruptedException {
+        List<MemberStatus> members = getStatuses();
+        int version = streamAnswers(members)
+                .mapToInt(status -> status.health().formatVersions().max())
+                .max()
+                .orElse(0);
+        List<Integer> unreadyIds = listOtherIds(members, versions -> versions.max() == version);
+        if (!unreadyIds.isEmpty()) {
+            throw new IllegalStateException(
+                    "replicaIds=%s do not answer, or run an earlier release than the others. Nothing was changed"
+                            .formatted(unreadyIds));
+        }
+        // A replica that this request misses adopts the version from its peers.
+        AdminRequest request = new AdminRequest(AdminRequest.Action.FINALIZE_UPGRADE, version);
+        members.forEach(member -> client.administer(member.replicaId(), request));
+        Function<List<MemberStatus>, List<Integer>> pendingIdFinder =
+                current -> listOtherIds(current, versions -> versions.min() >= version);
+        List<Integer> pendingIds = pendingIdFinder.apply(
+                pollUntil(current -> pendingIdFinder.apply(current).isEmpty()));
+        if (!pendingIds.isEmpty()) {
+            throw createTimeoutError("do not go back, and repeat the command: replicaIds=%s did not confirm version=%d"
+                    .formatted(pendingIds, version));
+        }
+        return version;
+    }
+
+    /** Returns the replicas that did not answer, or whose versions do not meet {@code condition}. */
+    private static List<Integer> listOtherIds(List<MemberStatus> members, Predicate<VersionRange> condition) {
+        return members.stream()
+                .map(MemberStatus::replicaId)
+                .filter(id -> !hasStatus(
+                        members, id, status -> condition.test(status.health().formatVersions())))
+                .toList();
     }
 
     /** Returns the ids of the replicas that have not stored a new checkpoint within the timeout. */

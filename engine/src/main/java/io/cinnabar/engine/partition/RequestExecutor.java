@@ -1,6 +1,5 @@
 package io.cinnabar.engine.partition;
 
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsAccess;
 import io.cinnabar.engine.event.EventAccess;
@@ -46,24 +45,24 @@ public final class RequestExecutor {
     }
 
     /** Executes a read, and appends its result. A scan needs the partitions that {@link SegmentScan} names. */
-    public void executeRead(byte[] array, int offset, long logTime, ByteWriter result) {
+    public void executeRead(byte[] array, int offset, long logTime, int formatVersion, ByteWriter result) {
         if (stateMachine.isScan(array, offset)) {
             SegmentScan.writePage(
                     state,
                     Envelope.getSegmentKey(array, offset, 0),
                     result,
-                    key -> readSegment(array, offset, key, logTime, result));
+                    key -> readSegment(array, offset, key, logTime, formatVersion, result));
             return;
         }
-        context.begin(RequestContext.Kind.READ, array, logTime, FormatVersion.CURRENT, 0);
+        context.begin(RequestContext.Kind.READ, array, logTime, formatVersion, 0);
         declareKeys(array, offset);
         stateMachine.executeRead(array, offset, context, result);
     }
 
     /** Executes a scan's read on the segment of {@code key}, and appends the i32 length and the bytes of its result. */
-    public void readSegment(byte[] array, int offset, long key, long logTime, ByteWriter result) {
+    public void readSegment(byte[] array, int offset, long key, long logTime, int formatVersion, ByteWriter result) {
         int lengthOffset = result.reserve(Integer.BYTES);
-        context.begin(RequestContext.Kind.READ, array, logTime, FormatVersion.CURRENT, 0);
+        context.begin(RequestContext.Kind.READ, array, logTime, formatVersion, 0);
         context.declareKey(key);
         stateMachine.executeRead(array, offset, context, result);
         Bytes.putInt(result.getArray(), lengthOffset, result.getLength() - lengthOffset - Integer.BYTES);

@@ -64,7 +64,8 @@ final class PageProducer implements AutoCloseable {
         long copiedBytes = 0;
         while (!isFinished() && page.getLength() < PAGE_BYTES && copiedBytes < MAX_COPIED_BYTES) {
             if (nextRow < scratch.getSegmentCount()) {
-                executor.readSegment(envelope, 0, scratch.getKey(nextRow++), logTime, page);
+                executor.readSegment(
+                        envelope, 0, scratch.getKey(nextRow++), logTime, snapshot.getFormatVersion(), page);
                 continue;
             }
             try (ImageVersion version = snapshot.getVersion(nextPartitionNumber++)) {

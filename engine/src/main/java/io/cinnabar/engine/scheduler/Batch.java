@@ -2,7 +2,6 @@ package io.cinnabar.engine.scheduler;
 
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.EngineSettings;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.event.CallerRuns;
@@ -117,10 +116,11 @@ final class Batch {
         return batch;
     }
 
-    static Batch createReads(byte[] array, int offset, int count, LogPoint point, ReadEnvironment environment) {
+    static Batch createReads(
+            byte[] array, int offset, int count, LogPoint point, int formatVersion, ReadEnvironment environment) {
         Objects.checkIndex(count, CommandBatch.MAX_COUNT + 1);
         BatchOutput output = new BatchOutput(count, environment.settings().workerCount(), true);
-        Batch batch = new Batch(Kind.READS, array, point, FormatVersion.CURRENT, output, null);
+        Batch batch = new Batch(Kind.READS, array, point, formatVersion, output, null);
         batch.budget = new ResultBudget(environment.settings().maxReadResultBytes(), environment.undeliveredBytes());
         batch.addRequests(offset, environment.classifier());
         return batch;

@@ -3,7 +3,6 @@ package io.cinnabar.engine.scheduler;
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.HotSegment;
 import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.StateMachine;
@@ -19,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +63,7 @@ public final class Dispatcher {
     private final Batch.ReadEnvironment readEnvironment;
     private final EngineSettings settings;
     private final EngineExecutors executors;
+    private final IntSupplier formatVersion;
     private final Runnable progressListener;
     private final Scheduler scheduler;
     private final DetailsPipeline details;
@@ -90,7 +91,9 @@ public final class Dispatcher {
             Supplier<StateMachine> stateMachines,
             EngineSettings settings,
             EngineExecutors executors,
+            IntSupplier formatVersion,
             Runnable progressListener) {
+        this.formatVersion = formatVersion;
         this.settings = settings;
         this.executors = executors;
         this.progressListener = progressListener;
@@ -113,7 +116,7 @@ public final class Dispatcher {
         origin.events().startAt(origin.point(), this::reportProgress);
         scans = new SnapshotScans(
                 stateMachines,
-                () -> state.isClosed() || installer.getPendingCount() > 0 ? null : openSnapshot(FormatVersion.CURRENT),
+                () -> state.isClosed() || installer.getPendingCount() > 0 ? null : openSnapshot(),
                 executors.core(),
                 executors.background());
         WorkerEnvironment environment = new WorkerEnvironment(
@@ -169,7 +172,8 @@ public final class Dispatcher {
     }
 
     public void dispatchReads(byte[] array, int offset, int count, Consumer<BatchResults> callback) {
-        Batch batch = Batch.createReads(array, offset, count, dispatchedPoint, readEnvironment);
+        Batch batch =
+                Batch.createReads(array, offset, count, dispatchedPoint, formatVersion.getAsInt(), readEnvironment);
         DetailsPipeline.Pin pin = details.pin(dispatchedPoint);
         readBytes += batch.getByteCount();
         readBatchCount++;
@@ -184,7 +188,7 @@ public final class Dispatcher {
         submit(batch);
     }
 
-    public Snapshot openSnapshot(int formatVersion) {
+    public Snapshot openSnapshot() {
         DetailsPipeline.Pin pin = details.pin(dispatchedPoint);
         Runnable closeListener = () -> executors.core().execute(() -> {
             pin.release();
@@ -192,8 +196,8 @@ public final class Dispatcher {
                 details.updateRetention(dispatchedPoint.position());
             }
         });
-        Snapshot snapshot =
-                new Snapshot(dispatchedPoint, formatVersion, executors.core(), executors.background(), closeListener);
+        Snapshot snapshot = new Snapshot(
+                dispatchedPoint, formatVersion.getAsInt(), executors.core(), executors.background(), closeListener);
         Batch batch = Batch.createCapture(snapshot);
         batch.completionCallback = () -> capturedSnapshots.add(snapshot);
         submit(batch);

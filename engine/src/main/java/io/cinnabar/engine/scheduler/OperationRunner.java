@@ -142,7 +142,7 @@ final class OperationRunner implements DetailsAccess, EventAccess {
         if (stateMachine.isSnapshotScan(batch.array, offset)) {
             scans.writePage(batch.array, offset, batch.point.logTime(), result);
         } else {
-            executor.executeRead(batch.array, offset, batch.point.logTime(), result);
+            executor.executeRead(batch.array, offset, batch.point.logTime(), batch.formatVersion, result);
         }
         uncountedBytes += endResult(result, lengthOffset);
         if (uncountedBytes >= RESULT_UNIT_BYTES) {

@@ -7,8 +7,8 @@ import io.cinnabar.protocol.ByteWriter;
  * A request to one replica, which starts the action and answers at once with its {@link ReplicaStatus}. The caller
  * polls the status to see the effect.
  *
- * @param argument the target replica id of {@link Action#TRANSFER_LEADERSHIP}, where 0 lets the leader choose, or the
- *     id of the file for {@link Action#VERIFY_DETAILS}
+ * @param argument the target replica id of {@link Action#TRANSFER_LEADERSHIP}, where 0 lets the leader choose, the
+ *     id of the file for {@link Action#VERIFY_DETAILS}, or the version for {@link Action#FINALIZE_UPGRADE}
  */
 public record AdminRequest(Action action, int argument) {
     public static final AdminRequest GET_STATUS = new AdminRequest(Action.GET_STATUS, 0);
@@ -24,7 +24,9 @@ public record AdminRequest(Action action, int argument) {
         CHECKPOINT,
         TRANSFER_LEADERSHIP,
         /** Makes the replica read one file of details, and repair it if it is damaged. */
-        VERIFY_DETAILS
+        VERIFY_DETAILS,
+        /** Raises the replica's cluster version, if its release has that version. Its peers then adopt it. */
+        FINALIZE_UPGRADE
     }
 
     public static AdminRequest decode(ByteReader reader) {

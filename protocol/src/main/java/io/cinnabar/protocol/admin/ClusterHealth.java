@@ -59,6 +59,14 @@ public record ClusterHealth(
                                     + " see \"Free blocks\" in docs/operations.md.")
                             .formatted(fullPartitionCount));
         }
+        UpgradeState upgrade = UpgradeState.evaluate(statuses);
+        if (upgrade.commonVersion() < upgrade.clusterVersion()) {
+            warnings.add("Replicas whose release lacks cluster version %d are refused: upgrade them."
+                    .formatted(upgrade.clusterVersion()));
+        } else if (upgrade.commonVersion() > upgrade.clusterVersion() && statuses.size() == replicaCount) {
+            warnings.add("Every replica supports cluster version %d: run `cinnabar upgrade finalize`, or go back."
+                    .formatted(upgrade.commonVersion()));
+        }
         ComparableDigests digests = ComparableDigests.selectFromStatuses(statuses);
         if (digests.hasDifference()) {
             warnings.add("The digests differ at log entry %d.".formatted(digests.getIndex()));

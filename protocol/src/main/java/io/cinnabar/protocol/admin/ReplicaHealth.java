@@ -2,6 +2,8 @@ package io.cinnabar.protocol.admin;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.SoftwareVersion;
+import io.cinnabar.protocol.VersionRange;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param isAtMemoryLimit whether its own limit is reached. {@link SalesState#MEMORY_FULL} also follows from a peer's.
  * @param fullPartitionCount the partitions that refuse to grow because free blocks take the memory, here or on a peer
  * @param warnings sentences of its components on what needs an operator
+ * @param formatVersions from its cluster version to the last version of its release
  */
 public record ReplicaHealth(
         SalesState sales,
@@ -30,7 +33,8 @@ public record ReplicaHealth(
         boolean isStale,
         boolean isAtMemoryLimit,
         int fullPartitionCount,
-        List<String> warnings) {
+        List<String> warnings,
+        VersionRange formatVersions) {
     public static final long NO_CERTIFICATE = Long.MAX_VALUE;
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
@@ -52,7 +56,8 @@ public record ReplicaHealth(
                 false,
                 false,
                 0,
-                List.of());
+                List.of(),
+                SoftwareVersion.FORMAT_VERSIONS);
     }
 
     /** Returns null without TLS. */
@@ -72,9 +77,11 @@ public record ReplicaHealth(
         int fullPartitionCount = reader.readInt();
         List<String> warnings = List.of();
         // The status of release 0.2.0 ends here.
+        VersionRange formatVersions = new VersionRange(6, 6);
         if (reader.getRemaining() > 0) {
             warnings = reader.readList(ByteReader::readString);
             sales = reader.readBoolean() ? SalesState.CLOCK_UNSYNCHRONIZED : sales;
+            formatVersions = VersionRange.decode(reader);
         }
         return new ReplicaHealth(
                 sales,
@@ -86,7 +93,8 @@ public record ReplicaHealth(
                 isStale,
                 isAtMemoryLimit,
                 fullPartitionCount,
-                warnings);
+                warnings,
+                formatVersions);
     }
 
     void encode(ByteWriter writer) {
@@ -96,5 +104,6 @@ public record ReplicaHealth(
         writer.writeBoolean(isStale).writeBoolean(isAtMemoryLimit).writeInt(fullPartitionCount);
         writer.writeList(warnings, (warning, output) -> output.writeString(warning));
         writer.writeBoolean(sales == SalesState.CLOCK_UNSYNCHRONIZED);
+        formatVersions.encode(writer);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.SoftwareVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -45,7 +46,10 @@ class HealthTests {
 
         assertThat(currentBytes).startsWith(earlierBytes);
         assertThat(ReplicaStatus.decode(new ByteReader(currentBytes))).isEqualTo(status);
-        assertThat(ReplicaStatus.decode(new ByteReader(earlierBytes))).isEqualTo(status);
+        assertThat(ReplicaStatus.decode(new ByteReader(earlierBytes)))
+                .usingRecursiveComparison()
+                .ignoringFields("health.formatVersions")
+                .isEqualTo(status);
     }
 
     @ParameterizedTest
@@ -71,7 +75,8 @@ class HealthTests {
                 false,
                 false,
                 0,
-                List.of("The link is slow."));
+                List.of("The link is slow."),
+                SoftwareVersion.FORMAT_VERSIONS);
         ByteWriter writer = new ByteWriter();
         createStatus(1, health, List.of()).encode(writer);
         ReplicaStatus decoded = ReplicaStatus.decode(new ByteReader(writer.finish()));
@@ -168,7 +173,17 @@ class HealthTests {
 
     private static ReplicaHealth createHealth(SalesState sales, boolean isAtMemoryLimit) {
         return new ReplicaHealth(
-                sales, true, false, ReplicaHealth.NO_CERTIFICATE, "1.0.0", 0, false, isAtMemoryLimit, 0, List.of());
+                sales,
+                true,
+                false,
+                ReplicaHealth.NO_CERTIFICATE,
+                "1.0.0",
+                0,
+                false,
+                isAtMemoryLimit,
+                0,
+                List.of(),
+                SoftwareVersion.FORMAT_VERSIONS);
     }
 
     private static List<String> listWarnings(Duration validity) {
@@ -194,7 +209,8 @@ class HealthTests {
                         false,
                         false,
                         0,
-                        List.of()),
+                        List.of(),
+                        SoftwareVersion.FORMAT_VERSIONS),
                 List.of());
     }
 

@@ -2,7 +2,6 @@ package io.cinnabar.recovery.transfer;
 
 import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.ReferencedIds;
 import io.cinnabar.engine.partition.PartitionInstaller;
@@ -286,7 +285,8 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     private Download startDownload(
             ImageList imageList, Checkpoint base, PartitionInstaller installer, FileDetailsStore store) {
         store.startReceiving(getPoint().position(), id -> context.core().execute(() -> demandDetails(id)));
-        CheckpointWriter writer = context.store().createWriter(base, getPoint(), FormatVersion.CURRENT);
+        CheckpointWriter writer =
+                context.store().createWriter(base, getPoint(), context.host().getFormatVersion());
         // An interrupted transfer may have stored some of the newer details.
         long completePosition = base.getCompletePosition();
         LongPredicate isMissing = store.createMissingFilter();

@@ -65,7 +65,11 @@ public final class Maintenance {
         this.state = state;
         this.proposals = proposals;
         this.damageListener = damageListener;
-        markers = new MarkerScheduler(settings.maintenance(), settings.log().retentionBytes(), proposals::propose);
+        markers = new MarkerScheduler(
+                settings.maintenance(),
+                settings.log().retentionBytes(),
+                proposals::propose,
+                proposals::getFormatVersion);
         disk = new DiskMonitor(
                 environment,
                 settings,

@@ -5,6 +5,7 @@ import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 
 /**
  * Decides when the leader appends checkpoint, sweep and digest markers. Every replica follows the dispatched entries, so a
@@ -28,6 +29,7 @@ final class MarkerScheduler {
     private final MaintenanceSettings settings;
     private final long retentionBytes;
     private final BiConsumer<EntryType, byte[]> proposer;
+    private final IntSupplier formatVersion;
 
     private long logTime;
     private long checkpointTime;
@@ -41,7 +43,12 @@ final class MarkerScheduler {
     private int dispatchedPartition;
     private long digestTime;
 
-    MarkerScheduler(MaintenanceSettings settings, long retentionBytes, BiConsumer<EntryType, byte[]> proposer) {
+    MarkerScheduler(
+            MaintenanceSettings settings,
+            long retentionBytes,
+            BiConsumer<EntryType, byte[]> proposer,
+            IntSupplier formatVersion) {
+        this.formatVersion = formatVersion;
         this.settings = settings;
         this.retentionBytes = retentionBytes;
         this.proposer = proposer;
@@ -91,7 +98,7 @@ final class MarkerScheduler {
         if (!hasQueuedSweep && logTime - sweepTime >= getSweepIntervalMillis()) {
             sweepTime = logTime;
             nextPartition = (nextPartition + 1) % Partition.COUNT;
-            proposer.accept(EntryType.SWEEP, SweepEntry.encode(nextPartition));
+            proposer.accept(EntryType.SWEEP, SweepEntry.encode(nextPartition, formatVersion.getAsInt()));
         }
     }
 
@@ -102,7 +109,9 @@ final class MarkerScheduler {
             proposeCheckpointIfDue(false);
             if (logTime - substituteSweepTime >= timeoutMillis) {
                 substituteSweepTime = logTime;
-                proposer.accept(EntryType.SWEEP, SweepEntry.encode((dispatchedPartition + 1) % Partition.COUNT));
+                proposer.accept(
+                        EntryType.SWEEP,
+                        SweepEntry.encode((dispatchedPartition + 1) % Partition.COUNT, formatVersion.getAsInt()));
             }
         }
     }

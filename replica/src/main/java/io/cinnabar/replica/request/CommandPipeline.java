@@ -36,6 +36,7 @@ public final class CommandPipeline {
     private final ArrayDeque<RequestBatch> unsent = new ArrayDeque<>();
     private final SequencedMap<Long, Payload> uncommittedBySequence = new LinkedHashMap<>();
     private final ArrayDeque<RequestGroup> executing = new ArrayDeque<>();
+    private int formatVersion;
     private long lastSequence;
     private long dispatchedIndex;
 
@@ -74,6 +75,10 @@ public final class CommandPipeline {
     }
 
     public void flush(long nowNanos) {
+        if (formatVersion != router.getFormatVersion()) {
+            formatVersion = router.getFormatVersion();
+            replacePayloads(nowNanos);
+        }
         if (unsent.isEmpty()
                 || !throttle.tryPass()
                 || !pacer.tryStartBatch(!uncommittedBySequence.isEmpty(), nowNanos)) {
@@ -81,7 +86,7 @@ public final class CommandPipeline {
         }
         while (!unsent.isEmpty() && throttle.tryPass()) {
             RequestGroup group = new RequestGroup(takeBatches(), limit, nowNanos);
-            Payload payload = new Payload(codec.pack(builder.build(origin, ++lastSequence)), group);
+            Payload payload = new Payload(codec.pack(builder.build(origin, ++lastSequence, formatVersion)), group);
             uncommittedBySequence.put(lastSequence, payload);
             throttle.chargeOwnBytes(payload.bytes.length);
             send(payload, nowNanos);
@@ -154,6 +159,19 @@ public final class CommandPipeline {
         uncommittedBySequence.clear();
         executing.forEach(group -> group.refuse(Refusal.OUTCOME_UNKNOWN));
         executing.clear();
+    }
+
+    /** Sends the uncommitted commands at the new version. Peers identify a payload's bytes by its sequence, so that changes too. */
+    private void replacePayloads(long nowNanos) {
+        List<Payload> outdatedPayloads = List.copyOf(uncommittedBySequence.values());
+        uncommittedBySequence.clear();
+        for (Payload outdated : outdatedPayloads) {
+            Payload payload = new Payload(
+                    CommandBatch.copyWithVersion(outdated.bytes, ++lastSequence, formatVersion), outdated.group);
+            payload.sendCount = outdated.sendCount;
+            uncommittedBySequence.put(lastSequence, payload);
+            send(payload, nowNanos);
+        }
     }
 
     /** A payload in the log is not lost but waits for a disk, which a second copy would make slower still. */

@@ -1,9 +1,11 @@
 package io.cinnabar.replica.request;
 
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.EntryFormats;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -51,6 +53,7 @@ public final class ProposalRouter {
     private final int sharedPayloadBytes;
     private final PayloadResolver payloads;
     private final Raft raft;
+    private final ClusterVersion version;
     private final PeerTransport transport;
     private final LongSupplier nanoClock;
     private final BatchPacer pacer;
@@ -90,6 +93,7 @@ public final class ProposalRouter {
         this.sharedPayloadBytes = settings.sharedPayloadBytes();
         this.nanoClock = environment.nanoClock();
         this.raft = raft;
+        this.version = environment.version();
         this.payloads = payloads;
         this.pacer = new BatchPacer(settings.maxBatchIntervalNanos(), latencyMonitor);
     }
@@ -98,6 +102,11 @@ public final class ProposalRouter {
         router.registerDecoder(PeerMessageType.PROPOSAL, (peerId, body) -> decodeProposal(body));
         router.registerDecoder(PeerMessageType.SHARED_PROPOSAL, this::decodeSharedProposal);
         router.registerDecoder(PeerMessageType.PATH_REPORT, this::decodePathReport);
+    }
+
+    /** Returns the version that a new entry must name. The leader drops any other, so versions never fall along a log. */
+    public int getFormatVersion() {
+        return version.getCurrent();
     }
 
     /** Sends the entry to the current leader, which may lose it. Returns false if there is none. */
@@ -183,6 +192,11 @@ public final class ProposalRouter {
                 sharedPayloadBytes / LEADER_SHARING_DIVISOR,
                 followerLag.hasLaggedRecently() ? MIN_RELAYED_BYTES : Integer.MAX_VALUE);
         for (Proposal next; (next = queue.peek()) != null; ) {
+            int entryVersion = EntryFormats.getVersion(next.type(), next.payload());
+            if (entryVersion != EntryFormats.NO_VERSION && entryVersion != getFormatVersion()) {
+                removeFirstProposal();
+                continue;
+            }
             long index = raft.propose(next.type(), next.payload());
             if (index == Raft.REFUSED) {
                 return;
@@ -190,18 +204,23 @@ public final class ProposalRouter {
             if (next.originId() != replicaId) {
                 raft.expediteCommit(next.originId(), index);
             }
-            hasQueuedSweep &= next.type() != EntryType.SWEEP;
-            if (next.type() == EntryType.COMMANDS) {
-                queuedPayloadIds.remove(new PayloadId(next.payload()));
-                int length = next.payload().length;
-                if (length < sharedPayloadBytes && length >= minSharedBytes) {
-                    share(next);
-                }
-            } else {
-                queuedMarkers.remove(new Marker(next));
+            int length = next.payload().length;
+            if (next.type() == EntryType.COMMANDS && length < sharedPayloadBytes && length >= minSharedBytes) {
+                share(next);
             }
-            queuedBytes -= LogEntry.HEADER_BYTES + queue.remove().payload().length;
+            removeFirstProposal();
         }
+    }
+
+    private void removeFirstProposal() {
+        Proposal proposal = queue.remove();
+        hasQueuedSweep &= proposal.type() != EntryType.SWEEP;
+        if (proposal.type() == EntryType.COMMANDS) {
+            queuedPayloadIds.remove(new PayloadId(proposal.payload()));
+        } else {
+            queuedMarkers.remove(new Marker(proposal));
+        }
+        queuedBytes -= LogEntry.HEADER_BYTES + proposal.payload().length;
     }
 
     private void share(Proposal proposal) {

@@ -1,5 +1,6 @@
 package io.cinnabar.replica.state;
 
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EntryFormats;
@@ -116,6 +117,7 @@ public final class StateApplier implements AutoCloseable {
 
     public void loadCheckpoint() {
         try (Checkpoint checkpoint = storage.checkpoints().acquire()) {
+            environment.version().raiseTo(checkpoint.getFormatVersion());
             CheckpointLoader newLoader = new CheckpointLoader(
                     checkpoint,
                     settings.checkpoint(),
@@ -170,6 +172,8 @@ public final class StateApplier implements AutoCloseable {
             return;
         }
         Engine engine = state.getEngine();
+        ClusterVersion version = environment.version();
+        engine.setFormatVersion(version.getCurrent());
         for (int byteCount = 0; byteCount < MAX_DISPATCH_BYTES; ) {
             LogEntry entry = engine.hasCapacity() ? feed.peekEntry() : null;
             if (entry == null) {
@@ -180,6 +184,11 @@ public final class StateApplier implements AutoCloseable {
                 listener.onDamage(
                         new StorageException("the entry at index=%d is of release 0.1".formatted(entry.index())));
                 return;
+            }
+            if (EntryFormats.getVersion(entry) > engine.getFormatVersion()) {
+                // The version has just risen, or the directory has lost the file that stored it.
+                version.raiseTo(EntryFormats.getVersion(entry));
+                engine.setFormatVersion(version.getCurrent());
             }
             feed.pollEntry();
             LogEntry unpacked = PayloadCodec.unpack(entry);

@@ -2,7 +2,6 @@ package io.cinnabar.replica.state;
 
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.checkpoint.Checkpointer;
 import io.cinnabar.engine.details.FileDetailsStore;
@@ -204,7 +203,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null));
-        return engine.start(point, FormatVersion.CURRENT, newDetails, source);
+        return engine.start(point, environment.version().getCurrent(), newDetails, source);
     }
 
     /** Stores the state at the entry that was just dispatched, unless the previous checkpoint is still running. */

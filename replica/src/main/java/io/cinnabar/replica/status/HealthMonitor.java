@@ -6,6 +6,7 @@ import io.cinnabar.consensus.VotingState;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.SoftwareVersion;
+import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.replica.RaftEffects;
@@ -100,7 +101,7 @@ public final class HealthMonitor {
      *
      * @param hasWholeState whether the replica lacks no part of the state, and has no gap in its log
      */
-    public ReplicaHealth getHealth(boolean hasWholeState, List<String> warnings) {
+    public ReplicaHealth getHealth(boolean hasWholeState, List<String> warnings, VersionRange formatVersions) {
         return new ReplicaHealth(
                 computeSalesState(),
                 hasWholeState && !isDiskStalled,
@@ -111,7 +112,8 @@ public final class HealthMonitor {
                 raftEffects.getRaft().getVotingState() == VotingState.STALE,
                 memory.isLocallyFull(),
                 memory.countFullPartitions(),
-                warnings);
+                warnings,
+                formatVersions);
     }
 
     /** Every replica names its own clock, so the cluster's status lists them all. */

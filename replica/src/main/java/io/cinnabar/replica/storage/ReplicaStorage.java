@@ -3,6 +3,8 @@ package io.cinnabar.replica.storage;
 import io.cinnabar.consensus.RaftMetadata;
 import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.protocol.SoftwareVersion;
+import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
@@ -45,8 +47,13 @@ public record ReplicaStorage(
 
     /** Creates the files of a replica of a new cluster, which is the only kind that votes with an empty log. */
     public static void format(FileSystem fileSystem, DirectoryIdentity identity) {
-        DataDirectory.format(fileSystem, identity);
-        try (DataDirectory directory = DataDirectory.open(fileSystem, identity)) {
+        format(fileSystem, identity, SoftwareVersion.FORMAT_VERSIONS);
+    }
+
+    /** Is {@link #format(FileSystem, DirectoryIdentity)} by a release with other format versions. */
+    public static void format(FileSystem fileSystem, DirectoryIdentity identity, VersionRange release) {
+        DataDirectory.format(fileSystem, identity, release);
+        try (DataDirectory directory = DataDirectory.open(fileSystem, identity, release)) {
             directory.writeMetadata(RaftMetadata.createFormatted(identity.replicaCount()));
         }
     }
@@ -99,14 +106,25 @@ public record ReplicaStorage(
         CheckpointStore.markSuspect(fileSystem);
     }
 
-    /** Opens the data directory, with blocking I/O. An earlier release refuses it afterwards, unless this throws. */
+    /** Opens the data directory, with blocking I/O. Unless this throws, releases that cannot mix with this one refuse it afterwards. */
     public static ReplicaStorage open(
             FileSystem fileSystem,
             DirectoryIdentity identity,
             ReplicaSettings settings,
             Supplier<StateMachine> stateMachines,
             Executor background) {
-        DataDirectory directory = DataDirectory.open(fileSystem, identity);
+        return open(fileSystem, identity, SoftwareVersion.FORMAT_VERSIONS, settings, stateMachines, background);
+    }
+
+    /** Opens the data directory as a release with other format versions does. */
+    public static ReplicaStorage open(
+            FileSystem fileSystem,
+            DirectoryIdentity identity,
+            VersionRange release,
+            ReplicaSettings settings,
+            Supplier<StateMachine> stateMachines,
+            Executor background) {
+        DataDirectory directory = DataDirectory.open(fileSystem, identity, release);
         // A start on a full disk is repeated, so a failure must leave nothing open.
         Deque<Runnable> closeActions = new ArrayDeque<>(List.of(directory::close));
         try {

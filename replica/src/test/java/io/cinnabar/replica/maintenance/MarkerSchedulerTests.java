@@ -2,6 +2,7 @@ package io.cinnabar.replica.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.storage.EntryType;
@@ -38,7 +39,8 @@ class MarkerSchedulerTests {
                         ? MaintenanceSettings.DEFAULT
                         : MaintenanceSettings.DEFAULT.withCheckpointLogBytes(triggerMebibytes << 20),
                 RETENTION_BYTES,
-                (type, _) -> proposals.add(type));
+                (type, _) -> proposals.add(type),
+                () -> FormatVersion.CURRENT);
         byte[] payload = new byte[(mebibytesPerSecond << 20) / (1000 / STEP_MILLIS)];
         long logTime = 1;
         for (int count = 0; count < 3; count++) {
@@ -58,7 +60,10 @@ class MarkerSchedulerTests {
     @CsvSource({"20, 4, 80", "400, 4, 400", "2000, 20, 400", "2000, 4, 512"})
     void intervalBytesFollowTheLogRateButNotADeferral(int mebibytes, int seconds, long expectedMebibytes) {
         MarkerScheduler markers = new MarkerScheduler(
-                MaintenanceSettings.DEFAULT.withCheckpointLogBytes(80 << 20), RETENTION_BYTES, (_, _) -> {});
+                MaintenanceSettings.DEFAULT.withCheckpointLogBytes(80 << 20),
+                RETENTION_BYTES,
+                (_, _) -> {},
+                () -> FormatVersion.CURRENT);
         markers.onDispatched(new LogEntry(1, 1, 1, EntryType.CHECKPOINT, new byte[0]));
         LogEntry entry = new LogEntry(1, 1, 1, EntryType.COMMANDS, new byte[1 << 20]);
         for (int count = 0; count < mebibytes; count++) {
@@ -126,7 +131,8 @@ class MarkerSchedulerTests {
         MarkerScheduler markers = new MarkerScheduler(
                 MaintenanceSettings.DEFAULT,
                 RETENTION_BYTES,
-                (type, payload) -> entries.add(new LogEntry(1, 1, logTime[0], type, payload)));
+                (type, payload) -> entries.add(new LogEntry(1, 1, logTime[0], type, payload)),
+                () -> FormatVersion.CURRENT);
         for (int dispatchedCount = 0; logTime[0] < 60_000L * minuteCount; logTime[0] += STEP_MILLIS) {
             while (dispatchedCount < entries.size()) {
                 markers.onDispatched(entries.get(dispatchedCount++));

@@ -1,5 +1,6 @@
 package io.cinnabar.api.endpoint;
 
+import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
@@ -12,7 +13,17 @@ final class Statuses {
 
     static ReplicaHealth createHealth(SalesState sales, boolean isComplete, boolean isDiskStalled) {
         return new ReplicaHealth(
-                sales, isComplete, isDiskStalled, ReplicaHealth.NO_CERTIFICATE, "1.0.0", 0, false, false, 0, List.of());
+                sales,
+                isComplete,
+                isDiskStalled,
+                ReplicaHealth.NO_CERTIFICATE,
+                "1.0.0",
+                0,
+                false,
+                false,
+                0,
+                List.of(),
+                SoftwareVersion.FORMAT_VERSIONS);
     }
 
     static ReplicaStatus createStatus(int replicaId, boolean isVoting, ReplicaHealth health) {

@@ -3,6 +3,7 @@ package io.cinnabar.replica.request;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.RaftMessage;
@@ -12,12 +13,14 @@ import io.cinnabar.consensus.RaftOutput;
 import io.cinnabar.consensus.RaftSettings;
 import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.payload.PayloadDistributor;
@@ -44,6 +47,7 @@ class ProposalRouterTests implements PeerTransport {
     private static final int REPLICA_COUNT = 5;
 
     private final List<Integer> receiverIds = new ArrayList<>();
+    private ClusterVersion version = ClusterVersion.createUnstored();
 
     @Test
     void largePayloadGoesToTheLeaderAndToTheRecipientsOnly() {
@@ -111,6 +115,29 @@ class ProposalRouterTests implements PeerTransport {
         commands.tick(2 * resendNanos);
         router.flush(2 * resendNanos);
         assertThat(raft.getLastIndex()).isEqualTo(startIndex + 2);
+    }
+
+    @Test
+    void leaderDropsEntriesOfThePreviousVersionAndTheOriginSendsItsCommandsAgain() {
+        int previousVersion = FormatVersion.CURRENT - 1;
+        version = new ClusterVersion(new VersionRange(previousVersion, FormatVersion.CURRENT), _ -> {});
+        Raft raft = createSingleLeader();
+        ProposalRouter router = createRouter(raft, LEADER_ID, 1, createResolver(LEADER_ID));
+        CommandPipeline commands = new CommandPipeline(7, RequestSettings.DEFAULT, router, new LatencyMonitor());
+        long startIndex = raft.getLastIndex();
+        commands.add(new RequestBatch(true, Samples.encodeOperation(Samples.BUY), 1, null));
+        commands.flush(0);
+        router.propose(EntryType.SWEEP, SweepEntry.encode(5, previousVersion));
+
+        version.raiseTo(FormatVersion.CURRENT);
+        commands.flush(0);
+        router.flush(0);
+
+        assertThat(raft.getLastIndex()).isEqualTo(startIndex + 1);
+        assertThat(router.hasQueuedSweep()).isFalse();
+        LogEntry entry = raft.getEntry(startIndex + 1);
+        assertThat(CommandBatch.getFormatVersion(entry.payload())).isEqualTo(FormatVersion.CURRENT);
+        assertThat(commands.claimEntry(entry, () -> 0)).isNotNull();
     }
 
     @Test
@@ -195,7 +222,7 @@ class ProposalRouterTests implements PeerTransport {
     private ProposalRouter createRouter(Raft raft, int replicaId, int replicaCount, PayloadResolver payloads) {
         DirectoryIdentity identity = new DirectoryIdentity(new UUID(1, 2), replicaId, replicaCount);
         ReplicaEnvironment environment =
-                new ReplicaEnvironment(identity, null, null, this, null, () -> 0, () -> 0, 0, 1);
+                new ReplicaEnvironment(identity, null, null, this, null, () -> 0, () -> 0, 0, 1, version);
         return new ProposalRouter(environment, RequestSettings.DEFAULT, raft, payloads, new LatencyMonitor());
     }
 

@@ -3,6 +3,7 @@ package io.cinnabar.replica.state;
 import static io.cinnabar.server.fuzz.Samples.encodeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.CommandBatch;
@@ -210,7 +211,8 @@ class StateHolderTests implements PeerTransport {
                 () -> 0,
                 () -> 0,
                 0,
-                1);
+                1,
+                ClusterVersion.createUnstored());
         ReplicaSettings settings = ReplicaSettings.create(SchedulerKind.CHAIN, 1, RouteChoice.AUTO, 1L << 28, 1L << 30);
         return new StateHolder(environment, settings, store, executor, ReplicaObserver.NONE, damageReports::add);
     }

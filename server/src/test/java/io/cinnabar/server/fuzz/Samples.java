@@ -5,6 +5,7 @@ import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
@@ -48,7 +49,18 @@ public final class Samples {
             12,
             List.of(DIGEST),
             new RecoveryStatus("replay", 1, List.of(2L, 3L), 4, List.of(new RecoveryStatus.Event("started", 5))),
-            new ReplicaHealth(SalesState.RUNNING, true, false, 13, "1.0.0", 14, true, true, 15, List.of("A warning.")));
+            new ReplicaHealth(
+                    SalesState.RUNNING,
+                    true,
+                    false,
+                    13,
+                    "1.0.0",
+                    14,
+                    true,
+                    true,
+                    15,
+                    List.of("A warning."),
+                    SoftwareVersion.FORMAT_VERSIONS));
 
     public static final DepartureDefinition DEFINITION = new DepartureDefinition(
             new DepartureId("T1", LocalDate.of(2030, 1, 1)),

@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation;
 
+import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.Counters;
 import io.cinnabar.verification.simulation.check.Invariant;
@@ -14,6 +15,7 @@ import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulationContext;
 import io.cinnabar.verification.simulation.fault.FaultInjector;
 import io.cinnabar.verification.simulation.fault.PersistentFaults;
+import io.cinnabar.verification.simulation.fault.RollingUpgrade;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -45,11 +47,19 @@ public final class Simulation {
 
     /** Runs the seed on the calling thread, and passes a line for each fault to {@code traceListener}. */
     public static Outcome runSeed(long seed, @Nullable Consumer<String> traceListener) {
+        return runSeed(seed, /* hasUpgrade= */ false, traceListener);
+    }
+
+    /** With {@code hasUpgrade}, the cluster starts at the previous format version, and is upgraded amid the faults. */
+    public static Outcome runSeed(long seed, boolean hasUpgrade, @Nullable Consumer<String> traceListener) {
         SimulationContext context = SimulationContext.create(seed, traceListener);
         Violation violation = null;
         try (SimulatedCluster cluster = new SimulatedCluster(
-                context, context.drawElement(REPLICA_COUNTS), () -> MachineProfile.draw(context))) {
-            runCluster(cluster);
+                context,
+                context.drawElement(REPLICA_COUNTS),
+                () -> MachineProfile.draw(context),
+                hasUpgrade ? RollingUpgrade.OLD_RELEASE : SoftwareVersion.FORMAT_VERSIONS)) {
+            runCluster(cluster, hasUpgrade);
         } catch (Violation e) {
             violation = e;
         } catch (RuntimeException e) {
@@ -59,7 +69,7 @@ public final class Simulation {
         return new Outcome(seed, context.events().getFingerprint(), context.counters(), violation);
     }
 
-    private static void runCluster(SimulatedCluster cluster) {
+    private static void runCluster(SimulatedCluster cluster, boolean hasUpgrade) {
         SimulationContext context = cluster.getContext();
         if (context.drawChance(0.5)) {
             cluster.getNetwork().setBulkBytesPerSecond(context.drawLogUniform(50_000, 2_000_000));
@@ -81,9 +91,13 @@ public final class Simulation {
             context.events().runFor(context.random().nextLong(500, 1500) * EventQueue.MILLISECOND);
         }
         FaultInjector faults = new FaultInjector(cluster);
+        RollingUpgrade upgrade = hasUpgrade ? new RollingUpgrade(cluster, faults) : null;
         long maxSeconds = context.drawChance(0.03) ? 60 : 8;
         context.events().runFor(context.drawLogUniform(2 * EventQueue.SECOND, maxSeconds * EventQueue.SECOND));
         faults.stop();
+        if (upgrade != null) {
+            upgrade.upgradeAll();
+        }
         if (context.drawChance(0.3)) {
             clients.forEach(SimulatedClient::stop); // Recovery must not depend on traffic.
         }
@@ -93,6 +107,9 @@ public final class Simulation {
             cluster.getNetwork().heal();
         }
         ProgressChecker.checkProgress(cluster, cluster.getMachines());
+        if (upgrade != null) {
+            upgrade.checkFinalization();
+        }
         if (context.drawChance(0.3)) {
             List<SimulatedMachine> intact = new PersistentFaults(cluster).injectFaults(faults.countSpareReplicas());
             context.events().runFor(3 * EventQueue.SECOND);

@@ -20,18 +20,21 @@ public final class SimulationRunner {
     public record Report(long seedCount, Counters counters, List<Simulation.Outcome> failures) {}
 
     private final long endSeed;
+    private final boolean hasUpgrade;
     private final Counters counters = new Counters();
     private final List<Simulation.Outcome> failures = new ArrayList<>();
     private long nextSeed;
     private long completedCount;
 
-    private SimulationRunner(long firstSeed, long seedCount) {
+    private SimulationRunner(long firstSeed, long seedCount, boolean hasUpgrade) {
+        this.hasUpgrade = hasUpgrade;
         nextSeed = firstSeed;
         endSeed = firstSeed + seedCount;
     }
 
-    public static Report runSeeds(long firstSeed, long seedCount, int threadCount) throws InterruptedException {
-        SimulationRunner runner = new SimulationRunner(firstSeed, seedCount);
+    public static Report runSeeds(long firstSeed, long seedCount, boolean hasUpgrade, int threadCount)
+            throws InterruptedException {
+        SimulationRunner runner = new SimulationRunner(firstSeed, seedCount, hasUpgrade);
         try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
             for (Future<Object> task : executor.invokeAll(
                     Collections.nCopies(threadCount, Executors.callable(runner::runRemainingSeeds)))) {
@@ -45,7 +48,7 @@ public final class SimulationRunner {
 
     private void runRemainingSeeds() {
         for (Long seed; (seed = takeSeed()) != null; ) {
-            recordOutcome(Simulation.runSeed(seed));
+            recordOutcome(Simulation.runSeed(seed, hasUpgrade, null));
         }
     }
 

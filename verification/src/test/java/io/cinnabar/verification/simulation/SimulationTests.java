@@ -2,12 +2,15 @@ package io.cinnabar.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.verification.simulation.fault.RollingUpgrade;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Queue;
 import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -16,7 +19,7 @@ class SimulationTests {
     @Test
     void fixedSeedsPassAndCoverEveryFaultAndRoute() throws InterruptedException {
         SimulationRunner.Report report = SimulationRunner.runSeeds(
-                1, 300, Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16));
+                1, 300, /* hasUpgrade= */ false, Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16));
 
         assertThat(report.failures()).isEmpty();
         assertThat(report.seedCount()).isEqualTo(300);
@@ -72,6 +75,23 @@ class SimulationTests {
     @Test
     void replayAfterAFailedTransferExplainsASkippedRead() {
         assertThat(Simulation.runSeed(150_092_503).violation()).isNull();
+    }
+
+    @Test
+    void upgradesAmidFaultsPass() {
+        Queue<String> trace = new ConcurrentLinkedQueue<>();
+
+        List<Simulation.Outcome> outcomes = LongStream.rangeClosed(1, 40)
+                .parallel()
+                .mapToObj(seed -> Simulation.runSeed(seed, /* hasUpgrade= */ true, trace::add))
+                .toList();
+
+        assertThat(outcomes).filteredOn(outcome -> outcome.violation() != null).isEmpty();
+        for (String event : List.of("release=" + RollingUpgrade.OLD_RELEASE, "finalize", "needs a later release")) {
+            assertThat(trace.stream().anyMatch(line -> line.contains(event)))
+                    .as(event)
+                    .isTrue();
+        }
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.cinnabar.verification.simulation.check;
 
 import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.EntryFormats;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.inventory.InventoryStateMachine;
@@ -36,6 +37,7 @@ public final class Oracle implements AutoCloseable {
     private final ByteWriter result = new ByteWriter();
     private Consumer<LogEntry> commitListener = _ -> {};
     private long position;
+    private int formatVersion;
 
     public Oracle(Counters counters) {
         this.counters = counters;
@@ -53,6 +55,11 @@ public final class Oracle implements AutoCloseable {
 
     public long getLogTime() {
         return log.isEmpty() ? 0 : log.getLast().logTime();
+    }
+
+    /** Returns the version of the last entry that has one. */
+    public int getFormatVersion() {
+        return formatVersion;
     }
 
     public LogEntry getEntry(long index) {
@@ -125,6 +132,7 @@ public final class Oracle implements AutoCloseable {
         commitListener.accept(entry);
         log.add(entry);
         counters.increment(Counter.COMMITS);
+        followFormatVersion(entry);
         switch (entry.type()) {
             case COMMANDS -> executeCommands(entry);
             case SWEEP -> engine.sweep(SweepEntry.getPartitionNumber(entry.payload()), entry.logTime());
@@ -133,6 +141,19 @@ public final class Oracle implements AutoCloseable {
             default -> {}
         }
         openReads.forEach(this::executeRead);
+    }
+
+    private void followFormatVersion(LogEntry entry) {
+        int version = EntryFormats.getVersion(entry);
+        if (version == EntryFormats.NO_VERSION) {
+            return;
+        }
+        if (version < formatVersion) {
+            throw Invariant.ONE_COMMITTED_LOG.createViolation(
+                    "entry %s has formatVersion=%d, after one with %d", describe(entry), version, formatVersion);
+        }
+        formatVersion = version;
+        engine.setFormatVersion(version);
     }
 
     private void executeCommands(LogEntry entry) {

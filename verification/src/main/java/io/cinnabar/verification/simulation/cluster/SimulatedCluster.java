@@ -1,5 +1,7 @@
 package io.cinnabar.verification.simulation.cluster;
 
+import io.cinnabar.protocol.SoftwareVersion;
+import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.ArrayList;
@@ -24,6 +26,11 @@ public final class SimulatedCluster implements AutoCloseable {
     private final GapChecker gaps;
 
     public SimulatedCluster(SimulationContext context, int replicaCount, Supplier<MachineProfile> profiles) {
+        this(context, replicaCount, profiles, SoftwareVersion.FORMAT_VERSIONS);
+    }
+
+    public SimulatedCluster(
+            SimulationContext context, int replicaCount, Supplier<MachineProfile> profiles, VersionRange release) {
         this.context = context;
         network = new SimulatedNetwork(context, endpoints, replicaCount + 1);
         gaps = new GapChecker(context, machines, replicaCount);
@@ -31,7 +38,7 @@ public final class SimulatedCluster implements AutoCloseable {
         UUID clusterId = new UUID(context.random().nextLong(), context.random().nextLong());
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
             DirectoryIdentity identity = new DirectoryIdentity(clusterId, replicaId, replicaCount);
-            machines.add(new SimulatedMachine(context, network, gaps, identity, replicaId, profiles.get()));
+            machines.add(new SimulatedMachine(context, network, gaps, identity, replicaId, profiles.get(), release));
         }
         endpoints.addAll(machines);
     }

@@ -5,6 +5,7 @@ import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.PeerHello;
+import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import io.cinnabar.transport.MemberTable;
@@ -73,7 +74,7 @@ final class SimulatedFence {
         if (!hello.equals(acceptedHellos[hello.senderId()])) {
             try {
                 table.acceptHello(hello);
-            } catch (ConnectionException refused) {
+            } catch (ConnectionException | DiskFullException refused) {
                 return false;
             }
             acceptedHellos[hello.senderId()] = hello;

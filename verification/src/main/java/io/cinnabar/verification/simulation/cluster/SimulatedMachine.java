@@ -4,6 +4,7 @@ import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.wire.PeerHello;
@@ -44,6 +45,7 @@ public final class SimulatedMachine {
     private final MemoryFileSystem disk;
     private final ReplicaChecker checker;
     private MachineProfile profile;
+    private VersionRange release;
     private @Nullable RunningReplica process;
     private @Nullable StorageException storageFailure;
     private byte @Nullable [] corruptedEnvelope;
@@ -60,7 +62,9 @@ public final class SimulatedMachine {
             GapChecker gaps,
             DirectoryIdentity identity,
             int endpointId,
-            MachineProfile profile) {
+            MachineProfile profile,
+            VersionRange release) {
+        this.release = release;
         this.endpointId = endpointId;
         this.context = context;
         this.network = network;
@@ -70,7 +74,7 @@ public final class SimulatedMachine {
         disk = new MemoryFileSystem(
                 "replica-" + identity.replicaId(), context.random().nextLong());
         checker = new ReplicaChecker(context, identity.replicaId(), disk, this::handleRepair, this::hasGap);
-        ReplicaStorage.format(disk, identity);
+        ReplicaStorage.format(disk, identity, release);
     }
 
     public int getId() {
@@ -86,7 +90,7 @@ public final class SimulatedMachine {
     SimulatedMachine createDuplicate(GapChecker duplicateGaps, int duplicateEndpointId) {
         checker.onDuplicated();
         SimulatedMachine duplicate =
-                new SimulatedMachine(context, network, duplicateGaps, identity, duplicateEndpointId, profile);
+                new SimulatedMachine(context, network, duplicateGaps, identity, duplicateEndpointId, profile, release);
         duplicate.disk.erase();
         return duplicate;
     }
@@ -106,6 +110,12 @@ public final class SimulatedMachine {
     /** Sets the profile of the next process. */
     public void setProfile(MachineProfile profile) {
         this.profile = profile;
+    }
+
+    /** Sets the format versions of the next process. */
+    public void setRelease(VersionRange release) {
+        context.trace("replica %d: release=%s", getId(), release);
+        this.release = release;
     }
 
     /** Sets what runs after the process has ended by itself: at an injected crash or I/O error, or after draining. */
@@ -289,7 +299,8 @@ public final class SimulatedMachine {
         LongSupplier wallClock = this::getWallMillis;
         long incarnation = context.random().nextLong();
         Executor background = threads.getExecutors().background();
-        ReplicaStorage storage = ReplicaStorage.open(disk, identity, profile.settings(), stateMachines, background);
+        ReplicaStorage storage =
+                ReplicaStorage.open(disk, identity, release, profile.settings(), stateMachines, background);
         SimulatedFence fence = new SimulatedFence(
                 identity,
                 storage.directory(),
@@ -305,7 +316,8 @@ public final class SimulatedMachine {
                 () -> nanoOffset + events.getNanos(),
                 wallClock,
                 0,
-                incarnation);
+                incarnation,
+                storage.directory().getClusterVersion());
         Replica replica = Replica.start(environment, profile.settings(), storage, checker);
         process = new RunningReplica(replica, threads, replica.getPeerListener(), fence);
         fence.start(process.listener()::onSuperseded);
@@ -369,6 +381,12 @@ public final class SimulatedMachine {
             // A real process waits, and opens its files again.
             context.trace("replica %d: the start waits: %s", getId(), failure);
             context.counters().increment(Counter.FULL_DISKS);
+            exit();
+            return;
+        }
+        if (failure instanceof StorageException && String.valueOf(failure).contains("needs a later release")) {
+            context.trace("replica %d: %s", getId(), failure);
+            setRelease(new VersionRange(release.max(), release.max() + 1));
             exit();
             return;
         }

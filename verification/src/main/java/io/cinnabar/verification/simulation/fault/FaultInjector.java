@@ -109,6 +109,10 @@ public final class FaultInjector {
         });
     }
 
+    FaultContext getFaults() {
+        return faults;
+    }
+
     /** A repair is too short for faults at random times to hit it often. */
     private void interruptRepair(SimulatedMachine machine) {
         context.events().schedule(context.drawLogUniform(1000, 300 * MILLISECOND), () -> {
