@@ -2,6 +2,7 @@ package io.cinnabar.client;
 
 import io.cinnabar.protocol.Refusal;
 import java.util.Optional;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** A request that ended without a result. It has no stack trace, which would only show the client's I/O thread. */
@@ -75,5 +76,14 @@ public final class CinnabarException extends RuntimeException {
     /** Returns the latest refusal that a replica gave for the request. */
     public Optional<Refusal> getLastRefusal() {
         return Optional.ofNullable(lastRefusal);
+    }
+
+    /** Returns whether a read that ended with {@code failure} may succeed if it is repeated. */
+    public static boolean isTransient(@Nullable Throwable failure) {
+        return failure instanceof RejectedExecutionException
+                || (failure instanceof CinnabarException refusal
+                        && (refusal.reason == Reason.UNAVAILABLE
+                                || refusal.reason == Reason.TIMEOUT
+                                || refusal.reason == Reason.BACKPRESSURE));
     }
 }

@@ -92,9 +92,9 @@ final class SnapshotScanTests {
             pageIndex += page.status() == Status.MORE ? 1 : 0;
         } while (page.status() != Status.LAST);
 
-        assertThat(page.logIndex())
+        assertThat(page.cursor().index())
                 .isStrictlyBetween(startIndex, engine.getDispatchedPoint().index());
-        assertThat(rows).hasSize(KEY_COUNT).containsOnly(page.logIndex());
+        assertThat(rows).hasSize(KEY_COUNT).containsOnly(page.cursor().index());
     }
 
     @Test

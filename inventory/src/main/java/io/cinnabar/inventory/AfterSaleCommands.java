@@ -4,6 +4,7 @@ import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.BookingHistory;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Parts;
+import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class AfterSaleCommands {
         Cause cause = readBookingWithSelectedLines();
         if (cause == null) {
             workspace.removeLines(getSelectedLineMask());
-            workspace.writer.write();
+            workspace.writer.write(EventType.BOOKING_CANCELLED);
         }
         return cause;
     }
@@ -49,9 +50,9 @@ final class AfterSaleCommands {
                 workspace.departures.setOccupied(booking.getFirstLine(remaining), true);
             }
         } else if (replacesDetails) {
-            workspace.writer.writeWithDetails(request.tailOffset, request.tailLength);
+            workspace.writer.writeWithDetails(EventType.BOOKING_EXCHANGED, request.tailOffset, request.tailLength);
         } else {
-            workspace.writer.write();
+            workspace.writer.write(EventType.BOOKING_EXCHANGED);
         }
         return cause;
     }
@@ -60,7 +61,7 @@ final class AfterSaleCommands {
     Cause eraseDetails() {
         Cause cause = workspace.readBookingForUpdate(BookingStatus.PURCHASED);
         if (cause == null) {
-            workspace.writer.writeWithDetails(0, 0);
+            workspace.writer.writeWithDetails(EventType.BOOKING_DETAILS_ERASED, 0, 0);
         }
         if (cause == Cause.BOOKING_NOT_FOUND && hasBookingEnded()) {
             // The receipt of a draft without lines says CANCELLED.

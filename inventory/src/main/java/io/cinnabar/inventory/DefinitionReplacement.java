@@ -4,12 +4,16 @@ import static io.cinnabar.inventory.StopMatcher.DROPPED;
 
 import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.BookingTable;
+import io.cinnabar.inventory.state.EventEmitter;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.DefinitionCodec;
+import io.cinnabar.protocol.inventory.DefinitionKey;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Seat;
@@ -28,6 +32,7 @@ import java.util.stream.IntStream;
 final class DefinitionReplacement {
     private final StoredDeparture departure;
     private final BookingDraft booking;
+    private final EventEmitter events;
     private final DepartureDefinition oldDefinition;
     private final DepartureDefinition newDefinition;
     private final List<Integer> liveShares = new ArrayList<>();
@@ -43,6 +48,7 @@ final class DefinitionReplacement {
         this.newDefinition = newDefinition;
         departure = workspace.departures.get(0);
         booking = workspace.booking;
+        events = workspace.departures.getEvents();
         BookingTable table = departure.getBookings();
         table.forEachShare(share -> {
             if (table.isLive(share)) {
@@ -76,14 +82,21 @@ final class DefinitionReplacement {
 
     void apply(DepartureState state) {
         int[] blockedSeats = departure.getSeats().listBlockedSeats();
+        DefinitionKey oldKey =
+                new DefinitionKey(departure.getKey(), departure.getHeader().getDefinitionHash());
         departure.writeDefinition(newDefinition, state);
+        events.emitDeparture(EventType.DEPARTURE_REPLACED, departure);
         for (int seat : blockedSeats) {
             if (newSeats[seat] != DROPPED) {
                 departure.getSeats().setBlocked((char) newSeats[seat], true);
             }
         }
+        BookingDraft before = new BookingDraft();
         for (int share : liveShares) {
-            for (Line line : readLines(share)) {
+            departure.getBookings().read(share, before);
+            List<Line> lines = readLines(share);
+            boolean isRemapped = lines.stream().anyMatch(this::isRemapped);
+            for (Line line : lines) {
                 line.fromStop = newStops[line.fromStop];
                 line.toStop = newStops[line.toStop];
                 for (int index = 0; index < line.seatCount; index++) {
@@ -92,7 +105,27 @@ final class DefinitionReplacement {
             }
             departure.getSeats().setOccupied(booking, true);
             departure.getBookings().update(share, booking);
+            if (isRemapped) {
+                events.emitRemapping(before, oldKey.definitionHash(), booking, departure);
+            }
         }
+        events.emitDefinition(oldKey, target -> target.writeBytes(DefinitionCodec.encode(oldDefinition)));
+    }
+
+    private boolean isRemapped(Line line) {
+        return isRemapped(line.fromStop)
+                || isRemapped(line.toStop)
+                || IntStream.range(0, line.seatCount)
+                        .anyMatch(index -> newSeats[line.seats[index]] != line.seats[index]);
+    }
+
+    private boolean isRemapped(int stopIndex) {
+        return newStops[stopIndex] != stopIndex
+                || !newDefinition
+                        .stops()
+                        .get(stopIndex)
+                        .code()
+                        .equals(oldDefinition.stops().get(stopIndex).code());
     }
 
     private void matchSeats() {

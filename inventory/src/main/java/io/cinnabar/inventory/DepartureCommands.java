@@ -12,9 +12,11 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Origin;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
+import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import java.util.Objects;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The commands on a whole departure. Each writes its own result, or returns why it is rejected. */
@@ -141,6 +143,7 @@ final class DepartureCommands {
             return accept(result, Change.UNCHANGED);
         }
         departures.get(0).setState(old.withDelay(request.delayMinutes));
+        emitEvent(EventType.DEPARTURE_DELAYED);
         return accept(result, Change.UPDATED);
     }
 
@@ -159,13 +162,19 @@ final class DepartureCommands {
             }
         }
         boolean blocked = request.flag;
-        Change change = Change.UNCHANGED;
+        IntArrayList changedSeats = new IntArrayList();
         for (int index = 0; index < request.elementCount; index++) {
             if (departures.get(0).getSeats().setBlocked(request.getTailSeat(index), blocked)) {
-                change = Change.UPDATED;
+                changedSeats.addInt(request.getTailSeat(index));
             }
         }
-        return accept(result, change);
+        if (changedSeats.isEmpty()) {
+            return accept(result, Change.UNCHANGED);
+        }
+        emitEvent(
+                blocked ? EventType.DEPARTURE_SEATS_BLOCKED : EventType.DEPARTURE_SEATS_UNBLOCKED,
+                changedSeats.toIntArray());
+        return accept(result, Change.UPDATED);
     }
 
     @Nullable
@@ -222,6 +231,7 @@ final class DepartureCommands {
             byte[] retiredRecord = header.readImportRecord();
             departure.clear(departures.getContext());
             departure.writeDefinition(definition, state, retiredRecord);
+            emitEvent(EventType.DEPARTURE_CREATED);
             return accept(result, Change.CREATED);
         }
         DepartureDefinition oldDefinition = header.decodeDefinition();
@@ -245,7 +255,15 @@ final class DepartureCommands {
         if (!state.equals(old)) {
             departures.get(0).setState(state);
         }
-        return accept(result, state.status() == old.status() ? Change.UNCHANGED : Change.UPDATED);
+        if (state.status() == old.status()) {
+            return accept(result, Change.UNCHANGED);
+        }
+        emitEvent(EventType.DEPARTURE_STATUS_CHANGED);
+        return accept(result, Change.UPDATED);
+    }
+
+    private void emitEvent(EventType type, int... seats) {
+        departures.getEvents().emitDeparture(type, departures.get(0), seats);
     }
 
     private boolean violatesEmptyCondition(DepartureHeader header) {

@@ -78,7 +78,8 @@ public final class InventoryStateMachine implements StateMachine {
     @Override
     @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
     public boolean isSnapshotScan(byte[] array, int offset) {
-        return array[Envelope.getReadBodyOffset(array, offset)] == Opcode.SCAN_DEPARTURES.ordinal();
+        int opcode = array[Envelope.getReadBodyOffset(array, offset)];
+        return opcode == Opcode.SCAN_DEPARTURES.ordinal() || opcode == Opcode.SCAN_BOOKINGS.ordinal();
     }
 
     @Override
@@ -217,6 +218,8 @@ public final class InventoryStateMachine implements StateMachine {
             case GET_SEAT_MAP -> queries.readSeatMap(result);
             case GET_MANIFEST -> queries.readManifest(result);
             case LIST_DEPARTURES, SCAN_DEPARTURES -> queries.readSummary(result);
+            case SCAN_BOOKINGS -> queries.readAllBookings(result);
+            case GET_STORED_DEFINITION -> queries.readStoredDefinition(result);
             case GET_DEPARTURE -> queries.readDeparture(result);
             case GET_TAGGED_DEPARTURE -> queries.readTaggedDeparture(result);
             case GET_SUMMARIES -> queries.readSummaries(result);

@@ -25,6 +25,10 @@ final class Queries {
     private final DeclaredDepartures departures;
     private final ResultEncoder encoder;
     private final LowestBookings lowestBookings = new LowestBookings();
+
+    /** They end a manifest, where a client of release 0.2 ignores them. */
+    private final ByteWriter sales = new ByteWriter();
+
     private final int[] freeSeatCounts = new int[Limits.MAX_COACHES];
 
     /** Per column of a matrix: its free seats, and how many the earlier columns have. */
@@ -45,6 +49,7 @@ final class Queries {
         Cause cause = workspace.readBooking();
         if (cause == null) {
             encoder.writeBooking(result.writeBoolean(true), true);
+            workspace.booking.writeSale(result);
         }
         return cause;
     }
@@ -95,14 +100,44 @@ final class Queries {
         int maxPageBytes = Limits.MANIFEST_PAGE_BYTES * Math.ceilDiv(request.maxBookingCount, 1024);
         int countOffset = result.writeBoolean(true).reserve(Short.BYTES);
         int count = 0;
+        sales.truncate(0);
         while (count < Math.min(selectedCount, request.maxBookingCount)
                 && result.getLength() - countOffset < maxPageBytes) {
             departures.get(0).getBookings().read(lowestBookings.getShare(count), workspace.booking);
             count++;
             encoder.writeBooking(result, request.flag);
+            workspace.booking.writeSale(sales);
         }
         Bytes.putShort(result.getArray(), countOffset, count);
-        result.writeBoolean(count < selectedCount);
+        result.writeBoolean(count < selectedCount).writeBytes(sales.getArray(), 0, sales.getLength());
+        return null;
+    }
+
+    /** Writes one segment's part of a {@link BookingScan}. */
+    @Nullable
+    Cause readAllBookings(ByteWriter result) {
+        BookingTable table = departures.get(0).getBookings();
+        if (departures.getHeader(0).exists() && table.hasLiveShare()) {
+            int lengthOffset = result.reserve(Integer.BYTES);
+            departures.getHeader(0).writeDefinition(result);
+            Bytes.putInt(result.getArray(), lengthOffset, result.getLength() - lengthOffset - Integer.BYTES);
+            table.forEachShare(share -> {
+                if (table.isLive(share)) {
+                    table.read(share, workspace.booking);
+                    encoder.writeBooking(result, false);
+                    workspace.booking.writeSale(result);
+                }
+            });
+        }
+        return null;
+    }
+
+    @Nullable
+    Cause readStoredDefinition(ByteWriter result) {
+        DepartureHeader header = departures.getHeader(0);
+        if (header.isStored() && header.getDefinitionHash() == request.definitionHash) {
+            header.writeDefinition(result);
+        }
         return null;
     }
 

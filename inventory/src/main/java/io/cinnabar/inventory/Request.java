@@ -175,6 +175,8 @@ final class Request {
             case RETIRE_WITH_BOOKINGS ->
                 confirmedBookingCount = Varints.readInRange(reader, "confirmedBookingCount", 0, Integer.MAX_VALUE);
             case LIST_DEPARTURES -> filter = DepartureFilter.read(reader);
+            case GET_STORED_DEFINITION -> definitionHash = reader.readInt();
+            case SCAN_BOOKINGS -> checkRange("pageIndex", reader.readInt(), 0, Integer.MAX_VALUE);
             case SCAN_DEPARTURES -> {
                 filter = DepartureFilter.read(reader);
                 checkRange("pageIndex", reader.readInt(), 0, Integer.MAX_VALUE);

@@ -69,8 +69,9 @@ final class RequestValidator {
             case GET_AVAILABILITY -> requireInEveryKey(ALL_COACH_PARTS);
             case GET_SUMMARIES -> requireInEveryKey(Parts.BOOKING_PARTS_MASK);
             case GET_SEAT_MAP -> requireInOnlyKey(ALL_COACH_PARTS);
-            case GET_MANIFEST, LIST_DEPARTURES, SCAN_DEPARTURES -> requireInOnlyKey(Parts.BOOKING_PARTS_MASK);
-            case GET_DEPARTURE, GET_IMPORT_RECORD -> requireInOnlyKey(Parts.HEADER_MASK);
+            case GET_MANIFEST, LIST_DEPARTURES, SCAN_DEPARTURES, SCAN_BOOKINGS ->
+                requireInOnlyKey(Parts.BOOKING_PARTS_MASK);
+            case GET_DEPARTURE, GET_IMPORT_RECORD, GET_STORED_DEFINITION -> requireInOnlyKey(Parts.HEADER_MASK);
         }
     }
 

@@ -5,6 +5,7 @@ import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,10 @@ final class SellCommands {
         }
         cause = allocator.addLines(request.tailLength);
         if (cause == null) {
-            workspace.writer.writeWithDetails(request.tailOffset, request.tailLength);
+            workspace.writer.writeWithDetails(
+                    booking.isHeld() ? EventType.BOOKING_HELD : EventType.BOOKING_BOUGHT,
+                    request.tailOffset,
+                    request.tailLength);
         }
         return cause;
     }
@@ -72,7 +76,7 @@ final class SellCommands {
             return Cause.STORAGE_FULL;
         }
         booking.setPurchased();
-        workspace.writer.writeWithDetails(request.tailOffset, request.tailLength);
+        workspace.writer.writeWithDetails(EventType.BOOKING_PURCHASED, request.tailOffset, request.tailLength);
         return null;
     }
 
@@ -86,7 +90,7 @@ final class SellCommands {
         if (expiryTime > booking.getExpiryTime()) {
             booking.setHeld(expiryTime, request.holdMillis);
         }
-        workspace.writer.write();
+        workspace.writer.write(EventType.BOOKING_EXTENDED);
         return null;
     }
 
@@ -95,7 +99,7 @@ final class SellCommands {
         Cause cause = workspace.readBookingForUpdate(BookingStatus.HELD);
         if (cause == null) {
             workspace.removeLines(booking.getLineMask());
-            workspace.writer.write();
+            workspace.writer.write(EventType.BOOKING_RELEASED);
         }
         return cause;
     }

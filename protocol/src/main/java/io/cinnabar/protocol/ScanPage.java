@@ -1,5 +1,6 @@
 package io.cinnabar.protocol;
 
+import io.cinnabar.protocol.events.EventCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -9,12 +10,12 @@ import java.util.function.Function;
  * id of the scan, and ends with the i32 index of a page. Index 0 starts the scan, and all reads go to one replica.
  *
  * <pre>
- * result  u8 {@link Status}, i64 logIndex, then per segment: i32 length, the state machine's result
+ * result  u8 {@link Status}, the cursor, then per segment: i32 length, the state machine's result
  * </pre>
  *
- * @param logIndex of the snapshot, if the status is {@link Status#MORE} or {@link Status#LAST}
+ * @param cursor after the events of the snapshot's last entry, if the status is {@link Status#MORE} or {@link Status#LAST}
  */
-public record ScanPage<T>(Status status, long logIndex, List<T> rows) {
+public record ScanPage<T>(Status status, EventCursor cursor, List<T> rows) {
     /** Sent by ordinal. */
     public enum Status {
         /** The page is not ready. Repeat the read. */
@@ -28,7 +29,7 @@ public record ScanPage<T>(Status status, long logIndex, List<T> rows) {
 
     /** {@code rowDecoder} is that of {@link #readRows}. */
     public static <T> ScanPage<T> read(ByteReader reader, Function<ByteReader, List<T>> rowDecoder) {
-        return new ScanPage<>(reader.readEnum(Status.values()), reader.readLong(), readRows(reader, rowDecoder));
+        return new ScanPage<>(reader.readEnum(Status.values()), EventCursor.read(reader), readRows(reader, rowDecoder));
     }
 
     /** Reads sized results to the end of {@code reader}. {@code rowDecoder} returns the rows of one segment. */

@@ -39,7 +39,8 @@ final class StreamedList<T> {
         ByteWriter json = new ByteWriter();
         if (!isStarted) {
             isStarted = true;
-            json.writeBytes(("{\"log_index\":" + page.logIndex() + ",\"" + fieldName + "\":[")
+            json.writeBytes("{\"log_index\":%d,\"event_cursor\":\"%s\",\"%s\":["
+                    .formatted(page.cursor().index(), page.cursor(), fieldName)
                     .getBytes(StandardCharsets.UTF_8));
         }
         for (T row : page.rows()) {

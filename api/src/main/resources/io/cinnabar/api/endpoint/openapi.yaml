@@ -540,6 +540,8 @@ components:
     To: {type: string, description: 'A stop code or name. Default: the last stop.'}
     BookingId: {type: string, description: 'A UUID, or 32 hexadecimal digits. Unique on each departure.'}
     Version: {type: integer, minimum: 1, description: '1 for a new booking, and one more with each accepted command.'}
+    SaleTime: {type: string, format: date-time, description: 'When it was purchased, in whole seconds. Absent if before release 0.3.'}
+    Seller: {type: string, description: 'The name of the token that created it. Absent without TLS, and if before release 0.3.'}
     Details: {type: string, contentEncoding: base64, maxLength: 174764, description: Up to 128 KiB of opaque bytes.}
     HoldMillis: {type: integer, minimum: 1, maximum: 86400000, default: 900000}
     Count: {type: integer, format: int64, minimum: 0}
@@ -728,6 +730,7 @@ components:
       required: [departures]
       properties:
         log_index: {type: integer, description: 'With `limit=all`, the log entry after which the list was read.'}
+        event_cursor: {type: string, description: 'With `limit=all`, the cursor of the change feed at that entry.'}
         departures: {type: array, items: {$ref: '#/components/schemas/DepartureSummary'}}
         next_cursor: {type: string, description: Absent on the last page.}
     DepartureSummary:
@@ -787,6 +790,8 @@ components:
         expiry_time: {$ref: '#/components/schemas/Time'}
         lines: {type: array, items: {$ref: '#/components/schemas/Line'}}
         details: {$ref: '#/components/schemas/Details'}
+        sale_time: {$ref: '#/components/schemas/SaleTime'}
+        seller: {$ref: '#/components/schemas/Seller'}
     Line:
       type: object
       additionalProperties: false

@@ -126,7 +126,7 @@ class StateVerifierTests {
                 .toList();
         Booking other = purchased.get(1);
         Booking overlapping = new Booking(
-                other.reference(), other.status(), 1, 0, purchased.getFirst().lines(), new byte[0]);
+                other.reference(), other.status(), 1, 0, purchased.getFirst().lines(), new byte[0], other.sale());
 
         new ManifestAudit(sales.getWorkload())
                 .checkManifest(

@@ -31,6 +31,12 @@ final class TextFormat {
 
     static void printBooking(NamedBooking booking, PrintWriter out) {
         printHeading(booking.reference(), booking.id(), booking.status(), booking.version(), booking.expiryTime(), out);
+        if (booking.saleTime() != null) {
+            out.println("Sold       " + booking.saleTime());
+        }
+        if (booking.seller() != null) {
+            out.println("Seller     " + booking.seller());
+        }
         if (booking.details().length > 0) {
             out.println("Details    " + formatDetails(booking));
         }

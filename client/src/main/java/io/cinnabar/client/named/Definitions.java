@@ -54,14 +54,7 @@ record Definitions(Map<DepartureId, NameResolver> resolvers, Set<DepartureId> re
     }
 
     NamedBooking describeBooking(Booking booking) {
-        return new NamedBooking(
-                booking.reference().id().toString(),
-                booking.reference().toString(),
-                booking.status(),
-                booking.version(),
-                toExpiryTime(booking.status(), booking.expiryTime()),
-                describeLines(booking.lines()),
-                booking.details());
+        return NamedBooking.from(booking, describeLines(booking.lines()));
     }
 
     List<NamedLine> describeLines(List<BookedLine> lines) {

@@ -3,7 +3,6 @@ package io.cinnabar.client.named;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cinnabar.client.CinnabarException;
-import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ScanPage;
 import io.cinnabar.protocol.inventory.DepartureFilter;
@@ -15,10 +14,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +54,8 @@ public final class DepartureLister {
      * {@link OperationSubmitter#pinReplica} does. {@code executor} repeats the reads whose page is not ready.
      */
     public SnapshotCursor<DepartureSummary> openCursor(DepartureFilter filter, Executor executor) {
-        UUID random = UUID.randomUUID();
-        long scanId = random.getMostSignificantBits() ^ random.getLeastSignificantBits();
-        return new SnapshotCursor<>(submitter, executor, pageIndex -> new DepartureScan(filter, scanId, pageIndex));
+        return new SnapshotCursor<>(
+                submitter, executor, (scanId, pageIndex) -> new DepartureScan(filter, scanId, pageIndex));
     }
 
     /**
@@ -87,17 +83,12 @@ public final class DepartureLister {
                 .thenCompose(replica -> collectRows(
                                 new DepartureLister(replica).openCursor(filter, Runnable::run), new ArrayList<>())
                         .exceptionallyComposeAsync(
-                                failure -> attemptNumber < MAX_SCAN_ATTEMPT_COUNT && isTransient(failure.getCause())
+                                failure -> attemptNumber < MAX_SCAN_ATTEMPT_COUNT
+                                                && CinnabarException.isTransient(failure.getCause())
                                         ? scanWithRetries(filter, attemptNumber + 1)
                                         : CompletableFuture.failedFuture(failure),
                                 CompletableFuture.delayedExecutor(
                                         SCAN_RETRY_DELAY_MILLIS << (attemptNumber - 1), TimeUnit.MILLISECONDS)));
-    }
-
-    private static boolean isTransient(@Nullable Throwable failure) {
-        return failure instanceof RejectedExecutionException
-                || (failure instanceof CinnabarException refusal
-                        && (refusal.getReason() == Reason.UNAVAILABLE || refusal.getReason() == Reason.TIMEOUT));
     }
 
     private static CompletableFuture<List<DepartureSummary>> collectRows(

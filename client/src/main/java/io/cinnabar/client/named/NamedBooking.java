@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A live hold or a purchased booking; see {@link Booking}. Only a hold has an {@code expiryTime}. */
+/** A live hold or a purchased booking; see {@link Booking}. Only a hold has an {@code expiryTime}. See {@link Sale} for the last two. */
 public record NamedBooking(
         String id,
         String reference,
@@ -17,7 +17,22 @@ public record NamedBooking(
         int version,
         @Nullable Instant expiryTime,
         List<NamedLine> lines,
-        byte[] details) {
+        byte[] details,
+        @Nullable Instant saleTime,
+        @Nullable String seller) {
+
+    public static NamedBooking from(Booking booking, List<NamedLine> lines) {
+        return new NamedBooking(
+                booking.reference().id().toString(),
+                booking.reference().toString(),
+                booking.status(),
+                booking.version(),
+                Definitions.toExpiryTime(booking.status(), booking.expiryTime()),
+                lines,
+                booking.details(),
+                booking.sale().findTime(),
+                booking.sale().findSeller());
+    }
 
     /** Returns the details if they are UTF-8 whose only control characters are tabs and line ends. */
     public Optional<String> decodeDetails() {

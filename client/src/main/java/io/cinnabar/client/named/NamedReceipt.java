@@ -25,15 +25,7 @@ public record NamedReceipt(
         List<NamedLine> lines = new ArrayList<>(requestedLines.size());
         for (DescribedReceipt.Line line : receipt.addedLines()) {
             NamedLineRequest requested = requestedLines.get(lines.size());
-            lines.add(new NamedLine(
-                    line.lineNumber(),
-                    requested.train(),
-                    requested.date(),
-                    toStop(line.from()),
-                    toStop(line.to()),
-                    line.seats().stream()
-                            .map(seat -> new NamedLine.BookedSeat(seat.coach(), seat.seat(), seat.travelClass()))
-                            .toList()));
+            lines.add(NamedLine.from(requested.train(), requested.date(), line));
         }
         BookingReference reference = requireNonNullElse(receipt.reference(), requestedReference);
         return new NamedReceipt(
@@ -43,9 +35,5 @@ public record NamedReceipt(
                 receipt.version(),
                 Definitions.toExpiryTime(receipt.status(), receipt.expiryTime()),
                 List.copyOf(lines));
-    }
-
-    private static NamedStop toStop(DescribedReceipt.Call call) {
-        return new NamedStop(call.code(), call.name(), call.time());
     }
 }

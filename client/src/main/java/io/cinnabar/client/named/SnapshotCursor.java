@@ -2,6 +2,8 @@ package io.cinnabar.client.named;
 
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.ScanPage;
+import io.cinnabar.protocol.events.EventCursor;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -10,20 +12,26 @@ import java.util.function.IntFunction;
 
 /** Reads the pages of one snapshot scan, one call at a time. */
 public final class SnapshotCursor<T> {
+    /** Creates the read of one page. */
+    public interface PageReads<T> {
+        Operation<ScanPage<T>> createRead(long scanId, int pageIndex);
+    }
+
     private static final long MAX_POLL_DELAY_MILLIS = 50;
 
     private final OperationSubmitter replica;
     private final Executor executor;
     private final IntFunction<Operation<ScanPage<T>>> readsByPageIndex;
     private int pageIndex;
-    private long logIndex;
+    private EventCursor eventCursor = EventCursor.ORIGIN;
 
     /** {@code replica} must send every read to one replica. {@code executor} repeats a read whose page is pending. */
-    SnapshotCursor(
-            OperationSubmitter replica, Executor executor, IntFunction<Operation<ScanPage<T>>> readsByPageIndex) {
+    public SnapshotCursor(OperationSubmitter replica, Executor executor, PageReads<T> reads) {
+        UUID random = UUID.randomUUID();
+        long scanId = random.getMostSignificantBits() ^ random.getLeastSignificantBits();
         this.replica = replica;
         this.executor = executor;
-        this.readsByPageIndex = readsByPageIndex;
+        readsByPageIndex = index -> reads.createRead(scanId, index);
     }
 
     /**
@@ -50,13 +58,14 @@ public final class SnapshotCursor<T> {
                                 .thenComposeAsync(next -> replica.submit(next, null), delayed),
                         Math.min(delayMillis + 1, MAX_POLL_DELAY_MILLIS),
                         result);
-            } else if (page.status() == ScanPage.Status.EXPIRED || (pageIndex > 0 && page.logIndex() != logIndex)) {
+            } else if (page.status() == ScanPage.Status.EXPIRED
+                    || (pageIndex > 0 && !page.cursor().equals(eventCursor))) {
                 result.completeExceptionally(new RejectedExecutionException(
                         "the replica has no capacity for the list's snapshot, or it has expired, at pageIndex=%d; repeat the list"
                                 .formatted(pageIndex)));
             } else {
                 pageIndex++;
-                logIndex = page.logIndex();
+                eventCursor = page.cursor();
                 result.complete(page);
             }
         });

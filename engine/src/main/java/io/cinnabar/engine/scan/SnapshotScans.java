@@ -9,6 +9,7 @@ import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.ScanPage.Status;
+import io.cinnabar.protocol.events.EventCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -47,7 +48,7 @@ public final class SnapshotScans {
         final ArrayDeque<byte[]> pages = new ArrayDeque<>();
         int firstPageIndex;
         long readTime;
-        long logIndex;
+        EventCursor cursor = EventCursor.ORIGIN;
         boolean hasLastPage;
 
         /** Present while the scan has a snapshot. */
@@ -112,7 +113,7 @@ public final class SnapshotScans {
         if (scan == null
                 || pageIndex < scan.firstPageIndex
                 || pageIndex > scan.firstPageIndex + scan.pages.size() - (scan.hasLastPage ? 1 : 0)) {
-            writeResult(Status.EXPIRED, 0, NO_ROWS, result);
+            writeResult(Status.EXPIRED, EventCursor.ORIGIN, NO_ROWS, result);
             return;
         }
         scan.readTime = logTime;
@@ -121,12 +122,12 @@ public final class SnapshotScans {
         }
         startNextTask();
         if (scan.pages.isEmpty()) {
-            writeResult(Status.PENDING, 0, NO_ROWS, result);
+            writeResult(Status.PENDING, EventCursor.ORIGIN, NO_ROWS, result);
         } else if (scan.hasLastPage && scan.pages.size() == 1) {
-            writeResult(Status.LAST, scan.logIndex, scan.pages.getFirst(), result);
+            writeResult(Status.LAST, scan.cursor, scan.pages.getFirst(), result);
             removeScans(scan::equals);
         } else {
-            writeResult(Status.MORE, scan.logIndex, scan.pages.getFirst(), result);
+            writeResult(Status.MORE, scan.cursor, scan.pages.getFirst(), result);
         }
     }
 
@@ -191,7 +192,8 @@ public final class SnapshotScans {
             activeScan = null; // The next read tries again.
             return;
         }
-        scan.logIndex = snapshot.getPoint().index();
+        scan.cursor = EventCursor.createAfterEntry(
+                snapshot.getPoint().index(), snapshot.getPoint().logTime());
         long logTime = Math.max(scan.startTime, snapshot.getPoint().logTime());
         scan.producer = new PageProducer(snapshot, logTime, scan.envelope, stateMachines.get());
         snapshot.whenReady(() -> finishTask(scan));
@@ -240,10 +242,7 @@ public final class SnapshotScans {
         return ByteBuffer.wrap(envelope, 0, envelope.length - Integer.BYTES);
     }
 
-    private static void writeResult(Status status, long logIndex, byte[] rows, ByteWriter result) {
-        result.writeEnum(ResultCode.EXECUTED)
-                .writeEnum(status)
-                .writeLong(logIndex)
-                .writeBytes(rows);
+    private static void writeResult(Status status, EventCursor cursor, byte[] rows, ByteWriter result) {
+        cursor.write(result.writeEnum(ResultCode.EXECUTED).writeEnum(status)).writeBytes(rows);
     }
 }

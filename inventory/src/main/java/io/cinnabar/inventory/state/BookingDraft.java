@@ -1,6 +1,9 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.event.CallerRuns;
+import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.partition.NameTable;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Varints;
@@ -24,6 +27,12 @@ public final class BookingDraft {
 
     private final Line[] lines = new Line[Limits.MAX_LINES_PER_BOOKING];
 
+    /** By line number: a removed line whose number an added one has taken. */
+    private final Line[] replacedLines = new Line[Limits.MAX_LINES_PER_BOOKING];
+
+    private final byte[] sellerName = new byte[CallerRuns.MAX_NAME_BYTES];
+    private int sellerLength;
+
     long idHigh;
     long idLow;
     int version;
@@ -32,6 +41,13 @@ public final class BookingDraft {
     long detailsId;
     int detailsLength;
     int lineMask;
+
+    /** The time of the purchase in seconds since the epoch, as 32 bits; 0 for a hold, and before format version 7. */
+    long saleSeconds;
+
+    // The line numbers that changed since the booking was read.
+    int removedLineMask;
+    int addedLineMask;
 
     /** The key indexes whose segments stored a share when the booking was read. */
     int shareMask;
@@ -47,6 +63,7 @@ public final class BookingDraft {
 
     public BookingDraft() {
         Arrays.setAll(lines, lineNumber -> new Line());
+        Arrays.setAll(replacedLines, lineNumber -> new Line());
     }
 
     /** Starts a purchased booking at version 0, with no lines or details. */
@@ -58,6 +75,10 @@ public final class BookingDraft {
         detailsId = 0;
         detailsLength = 0;
         lineMask = 0;
+        removedLineMask = 0;
+        addedLineMask = 0;
+        saleSeconds = 0;
+        sellerLength = 0;
         shareMask = 0;
         referenceKeyCount = 0;
     }
@@ -139,6 +160,10 @@ public final class BookingDraft {
     /** Copies {@code line} to the lowest unused line number, and returns that number. */
     public int addLine(Line line) {
         int lineNumber = Integer.numberOfTrailingZeros(~lineMask);
+        if ((removedLineMask & 1 << lineNumber) != 0) {
+            replacedLines[lineNumber].copyFrom(lines[lineNumber]);
+        }
+        addedLineMask |= 1 << lineNumber;
         setLine(lineNumber, line);
         return lineNumber;
     }
@@ -151,6 +176,45 @@ public final class BookingDraft {
     /** Removes lines; {@link #getLine} still returns them until the next {@link #addLine}. */
     public void removeLines(int mask) {
         lineMask &= ~mask;
+        removedLineMask |= mask;
+    }
+
+    /** Returns a line of {@link #removedLineMask} as it was. */
+    Line getRemovedLine(int lineNumber) {
+        return (addedLineMask & 1 << lineNumber) != 0 ? replacedLines[lineNumber] : lines[lineNumber];
+    }
+
+    void setSaleTime(long logTime) {
+        saleSeconds = Math.min(logTime / 1000, Integer.toUnsignedLong(-1));
+    }
+
+    /** Sets the name of the token that creates the booking. */
+    void setSeller(byte[] name) {
+        sellerLength = name.length;
+        System.arraycopy(name, 0, sellerName, 0, sellerLength);
+    }
+
+    boolean hasSeller(byte[] name) {
+        return Arrays.equals(sellerName, 0, sellerLength, name, 0, name.length);
+    }
+
+    void loadSeller(Image image, int nameNumber) {
+        sellerLength = NameTable.copyName(image, nameNumber, sellerName);
+    }
+
+    /** Returns the seller's number in the {@link NameTable} of {@code image}. */
+    int storeSeller(Image image) {
+        return NameTable.internName(image, sellerName, sellerLength);
+    }
+
+    void writeSeller(ByteWriter target) {
+        target.writeByte(sellerLength).writeBytes(sellerName, 0, sellerLength);
+    }
+
+    /** Writes the encoding of {@link io.cinnabar.protocol.inventory.Sale}. */
+    public void writeSale(ByteWriter target) {
+        Varints.write(target, saleSeconds);
+        writeSeller(target);
     }
 
     public int getShareMask() {

@@ -2,10 +2,12 @@ package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.image.Prefetcher;
+import io.cinnabar.engine.partition.NameTable;
 
 /**
  * The encoding of a share, which is what one departure stores of a booking, as a record of a {@link SlotPool}. A share is
  * compact if its booking has only line 0, with up to four seats in one coach, and its version and details fit.
+ * With a seller or a sale time, it is an {@link AttributedShare} or extended.
  *
  * <pre>
  * state, from bit 0
@@ -16,9 +18,11 @@ import io.cinnabar.engine.image.Prefetcher;
  *   compact   0, 10 bits of version, 7 of fromStop, 7 of toStop, 2 of seat count - 1, 5 of coach index, 4 x 8 of seat index
  *   extended  1, 31 bits of version, 32 of the first extension
  * extension words
- *   3 bits of the number of other departures, 6 of line count, 18 of details length
+ *   3 bits of the number of other departures, 6 of line count, 18 of details length,
+ *   4 of the seller's name number, 1 that says whether it has a sale time
  *   per other departure: the low and high half of its segment key, its coach mask
  *   per line: u8 line number, u8 fromStop, u8 toStop, u8 seat count; then two packed seats in each word
+ *   the seller's name number, if its 4 bits are all set; the sale time, if it has one
  * </pre>
  */
 final class BookingRecordCodec {
@@ -41,9 +45,16 @@ final class BookingRecordCodec {
     private static final long EXTENDED_FLAG = 1;
     private static final int LINE_COUNT_SHIFT = 3;
     private static final int LENGTH_SHIFT = 9;
+    private static final int LENGTH_BITS = 18;
+    private static final int SELLER_SHIFT = LENGTH_SHIFT + LENGTH_BITS;
+    private static final int SELLER_ESCAPE = 15;
+    private static final int SALE_TIME_FLAG = Integer.MIN_VALUE;
     private static final int MAX_WORD_COUNT = 112;
 
     private final int[] words = new int[MAX_WORD_COUNT];
+
+    /** The index in {@link #words} after the lines that were read last. */
+    private int linesEndIndex;
 
     static long getExpiryTime(Image image, int share) {
         return getBits(getState(image, share), 0, EXPIRY_BITS);
@@ -62,11 +73,14 @@ final class BookingRecordCodec {
     /** Returns the first extension, or {@link Image#NULL} for a compact share. */
     static int getExtension(Image image, int share) {
         long body = getBody(image, share);
-        return (body & EXTENDED_FLAG) == 0 ? Image.NULL : (int) (body >>> Integer.SIZE);
+        return isExtended(body) ? (int) (body >>> Integer.SIZE) : Image.NULL;
     }
 
     /** Requires a purchased share. */
     static long getDetailsId(Image image, int share) {
+        if (AttributedShare.isAttributed(getBody(image, share))) {
+            return AttributedShare.getDetailsId(getState(image, share));
+        }
         boolean isCompact = getExtension(image, share) == Image.NULL;
         return getBits(getState(image, share), 0, isCompact ? COMPACT_ID_BITS : SlotPool.KIND_SHIFT);
     }
@@ -75,10 +89,13 @@ final class BookingRecordCodec {
         if (SlotPool.getKind(image, share) != PURCHASED) {
             return 0;
         }
+        if (AttributedShare.isAttributed(getBody(image, share))) {
+            return AttributedShare.getDetailsLength(getState(image, share));
+        }
         int extension = getExtension(image, share);
         return extension == Image.NULL
                 ? (int) getBits(getState(image, share), COMPACT_ID_BITS, COMPACT_LENGTH_BITS)
-                : image.getInt(extension) >>> LENGTH_SHIFT;
+                : (int) getBits(image.getInt(extension), LENGTH_SHIFT, LENGTH_BITS);
     }
 
     /** Loads the part of the seat matrix at {@code root} that the share's first line occupies. */
@@ -87,7 +104,11 @@ final class BookingRecordCodec {
         int fromStop = (int) getBits(body, FROM_STOP_SHIFT, STOP_BITS);
         int toStop = (int) getBits(body, TO_STOP_SHIFT, STOP_BITS);
         char seat = Line.packSeat((int) body >>> COACH_SHIFT, (int) getBits(body, Integer.SIZE, Byte.SIZE));
-        if ((body & EXTENDED_FLAG) != 0) {
+        if (AttributedShare.isAttributed(body)) {
+            fromStop = AttributedShare.getFromStop(body);
+            toStop = AttributedShare.getToStop(body);
+            seat = AttributedShare.getFirstSeat(body);
+        } else if (isExtended(body)) {
             int extension = getExtension(image, share);
             int wordIndex = 1 + 3 * (int) getBits(image.getInt(extension), 0, LINE_COUNT_SHIFT);
             int lineWord = SlotPool.getExtensionWord(image, extension, wordIndex);
@@ -109,13 +130,17 @@ final class BookingRecordCodec {
             booking.retentionSeconds = (int) getBits(getState(image, share), EXPIRY_BITS, RETENTION_BITS);
         }
         long body = getBody(image, share);
-        if ((body & EXTENDED_FLAG) == 0) {
+        if (AttributedShare.isAttributed(body)) {
+            booking.addReferenceKey(
+                    segmentKey, AttributedShare.readBody(image, body, getState(image, share), keyIndex, booking));
+        } else if (!isExtended(body)) {
             booking.version = (int) getBits(body, 1, COMPACT_VERSION_BITS);
             booking.addReferenceKey(segmentKey, readCompactLine(body, keyIndex, booking));
         } else {
             booking.version = (int) body >>> 1;
             SlotPool.readExtensions(image, getExtension(image, share), words);
             booking.addReferenceKey(segmentKey, readExtendedLines(keyIndex, booking));
+            readSale(image, booking);
             for (int index = 0; index < getOtherKeyCount(); index++) {
                 booking.addReferenceKey(getOtherKey(index), words[3 + 3 * index]);
             }
@@ -137,13 +162,18 @@ final class BookingRecordCodec {
 
     /** Writes the draft with its lines that have {@code keyIndex} to a head that has no extensions. */
     void write(Image image, int pool, int share, long segmentKey, int keyIndex, BookingDraft booking) {
-        long body;
+        int sellerNumber = booking.storeSeller(image);
+        boolean isAttributed = sellerNumber != NameTable.NO_NAME || booking.saleSeconds != 0;
+        long body = isAttributed ? AttributedShare.packBody(booking, sellerNumber) : AttributedShare.NO_BODY;
         long details = booking.detailsId;
-        if (isCompact(booking)) {
+        if (body != AttributedShare.NO_BODY) {
+            details = AttributedShare.packState(booking);
+        } else if (!isAttributed && isCompact(booking)) {
             body = packCompactBody(booking);
             details |= (long) booking.detailsLength << COMPACT_ID_BITS;
         } else {
-            int extension = SlotPool.writeExtensions(image, pool, words, packWords(segmentKey, keyIndex, booking));
+            int wordCount = packSale(packWords(segmentKey, keyIndex, booking), sellerNumber, booking);
+            int extension = SlotPool.writeExtensions(image, pool, words, wordCount);
             body = (long) extension << Integer.SIZE | (long) booking.version << 1 | EXTENDED_FLAG;
         }
         image.putLong(share + SlotPool.BODY_OFFSET, body);
@@ -220,6 +250,28 @@ final class BookingRecordCodec {
         return wordCount;
     }
 
+    /** Appends to the first {@code wordCount} words, and returns their new count. */
+    private int packSale(int wordCount, int sellerNumber, BookingDraft booking) {
+        int newCount = wordCount;
+        words[0] |= Math.min(sellerNumber, SELLER_ESCAPE) << SELLER_SHIFT;
+        if (sellerNumber >= SELLER_ESCAPE) {
+            words[newCount++] = sellerNumber;
+        }
+        if (booking.saleSeconds != 0) {
+            words[0] |= SALE_TIME_FLAG;
+            words[newCount++] = (int) booking.saleSeconds;
+        }
+        return newCount;
+    }
+
+    /** Follows {@link #readExtendedLines}. */
+    private void readSale(Image image, BookingDraft booking) {
+        int wordIndex = linesEndIndex;
+        int sellerNumber = words[0] >>> SELLER_SHIFT & SELLER_ESCAPE;
+        booking.loadSeller(image, sellerNumber == SELLER_ESCAPE ? words[wordIndex++] : sellerNumber);
+        booking.saleSeconds = (words[0] & SALE_TIME_FLAG) == 0 ? 0 : Integer.toUnsignedLong(words[wordIndex]);
+    }
+
     private int readExtendedLines(int keyIndex, BookingDraft booking) {
         int coachMask = 0;
         int wordIndex = 1 + 3 * getOtherKeyCount();
@@ -237,6 +289,7 @@ final class BookingRecordCodec {
             booking.lineMask |= 1 << (lineWord & 0xFF);
             coachMask |= line.getCoachMask();
         }
+        linesEndIndex = wordIndex;
         booking.addShare(keyIndex);
         return coachMask;
     }
@@ -249,6 +302,10 @@ final class BookingRecordCodec {
         return BookingDraft.unpackSegmentKey(words, 1 + 3 * index);
     }
 
+    private static boolean isExtended(long body) {
+        return (body & EXTENDED_FLAG) != 0 && !AttributedShare.isAttributed(body);
+    }
+
     private static long getBody(Image image, int share) {
         return image.getLong(share + SlotPool.BODY_OFFSET);
     }
@@ -257,7 +314,7 @@ final class BookingRecordCodec {
         return image.getLong(share + SlotPool.STATE_OFFSET);
     }
 
-    private static long getBits(long word, int shift, int bitCount) {
+    static long getBits(long word, int shift, int bitCount) {
         return (word >>> shift) & ((1L << bitCount) - 1);
     }
 }

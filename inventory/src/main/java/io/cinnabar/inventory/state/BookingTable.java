@@ -3,6 +3,7 @@ package io.cinnabar.inventory.state;
 import io.cinnabar.engine.details.DetailsConsumer;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.KeyedHash;
+import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Parts;
 import java.util.function.IntConsumer;
@@ -17,6 +18,7 @@ public final class BookingTable {
     private final StoredDeparture departure;
     private final BookingRecordCodec codec;
     private final BookingDraft expiredHold;
+    private final EventEmitter events;
     private final HashIndex index = new HashIndex(RootLayout.BOOKING_INDEX_NUMBER);
     private final TimeQueue expiryQueue;
     private final TimeQueue discardQueue;
@@ -26,6 +28,7 @@ public final class BookingTable {
         this.departure = departure;
         codec = scratch.codec;
         expiredHold = scratch.booking;
+        events = scratch.events;
         expiryQueue = new TimeQueue(
                 departure,
                 RootLayout.EXPIRY_QUEUE_OFFSET,
@@ -183,6 +186,7 @@ public final class BookingTable {
         for (int share = expiryQueue.poll(logTime); share != Image.NULL; share = expiryQueue.poll(logTime)) {
             read(share, expiredHold);
             departure.getSeats().setOccupied(expiredHold, false);
+            events.emitRemoval(EventType.BOOKING_EXPIRED, expiredHold, departure);
             if (isRemembered(share)) {
                 rememberHold(share);
             } else {
@@ -196,7 +200,15 @@ public final class BookingTable {
         expiryQueue.forEachDue(time, seatIgnorer);
     }
 
+    /** Removes all shares, as their departure retires. */
     void clear() {
+        forEachShare(share -> {
+            if (getKind(share) != BookingRecordCodec.EXPIRED) {
+                read(share, expiredHold);
+                events.emitRemoval(
+                        isLive(share) ? EventType.BOOKING_RETIRED : EventType.BOOKING_EXPIRED, expiredHold, departure);
+            }
+        });
         expiryQueue.clear();
         discardQueue.clear();
         SlotPool.clear(departure.image, getPool());

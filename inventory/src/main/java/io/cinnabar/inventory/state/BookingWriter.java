@@ -1,6 +1,7 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.protocol.inventory.EventType;
 
 /**
  * Writes a {@link BookingDraft} back. Every departure of the booking stores a share with its own lines and the id of the
@@ -41,18 +42,21 @@ public final class BookingWriter {
     }
 
     /** Stores the draft as its next version, with a range of the command's array as its details. */
-    public void writeWithDetails(int offset, int length) {
+    public void writeWithDetails(EventType eventType, int offset, int length) {
         ExecutionContext context = departures.getContext();
         booking.releaseDetails(context);
         booking.setDetails(length == 0 ? 0 : context.storeDetails(offset, length), length);
-        write();
+        write(eventType);
     }
 
     /** Stores the draft as its next version, with the same details. A draft without lines is removed. */
-    public void write() {
+    public void write(EventType eventType) {
         int keyMask = booking.getKeyMask();
         if (keyMask == 0) {
             booking.releaseDetails(departures.getContext());
+        }
+        if (departures.getRules().engine().recordsEvents()) {
+            recordSale(eventType);
         }
         booking.version = booking.version == Integer.MAX_VALUE ? 1 : booking.version + 1;
         booking.referenceKeyCount = 0;
@@ -72,5 +76,15 @@ public final class BookingWriter {
             }
         }
         history.recordChange(booking, keyMask);
+        departures.getEvents().emitChange(eventType, booking, departures);
+    }
+
+    private void recordSale(EventType eventType) {
+        if (booking.version == 0) {
+            booking.setSeller(departures.getContext().getCallerName());
+        }
+        if (eventType == EventType.BOOKING_BOUGHT || eventType == EventType.BOOKING_PURCHASED) {
+            booking.setSaleTime(departures.getLogTime());
+        }
     }
 }

@@ -18,6 +18,7 @@ public final class DeclaredDepartures {
         if (context != newContext) { // The test avoids a garbage collector barrier.
             context = newContext;
         }
+        scratch.events.bind(newContext);
         keyCount = newKeyCount;
         for (; viewCount < keyCount; viewCount++) {
             departures[viewCount] = new StoredDeparture(viewCount, scratch);
@@ -45,6 +46,10 @@ public final class DeclaredDepartures {
 
     public ExecutionContext getContext() {
         return Objects.requireNonNull(context);
+    }
+
+    public EventEmitter getEvents() {
+        return scratch.events;
     }
 
     public long getLogTime() {

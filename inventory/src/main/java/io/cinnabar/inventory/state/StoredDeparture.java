@@ -5,9 +5,11 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.inventory.DefinitionKey;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
+import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.Limits;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ public final class StoredDeparture {
     private final SeatMatrix seats;
     private final BookingTable bookings;
     private final BookingDraft retiredShare;
+    private final EventEmitter events;
     private @Nullable Segment segment;
 
     /** Creates a view for use outside a request. Its lines have key index 0. */
@@ -52,6 +55,7 @@ public final class StoredDeparture {
         seats = new SeatMatrix(this, header, scratch);
         bookings = new BookingTable(this, scratch);
         retiredShare = scratch.booking;
+        events = scratch.events;
     }
 
     /** Points the view at a segment, as a request with this log time and {@link FormatVersion} sees it. */
@@ -75,6 +79,10 @@ public final class StoredDeparture {
         header.refresh();
         seats.restoreIgnoredSeats();
         return this;
+    }
+
+    public long getKey() {
+        return key;
     }
 
     public DepartureHeader getHeader() {
@@ -167,6 +175,10 @@ public final class StoredDeparture {
             }
         });
         bookings.clear();
+        if (header.getStatus() != Status.RETIRED) {
+            events.emitDeparture(EventType.DEPARTURE_RETIRED, this);
+            events.emitDefinition(new DefinitionKey(key, header.getDefinitionHash()), header::writeDefinition);
+        }
         replaceRoot(RootLayout.MIN_ROOT_BYTES);
         removeIfEmpty();
     }

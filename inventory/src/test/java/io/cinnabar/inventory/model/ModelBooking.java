@@ -5,6 +5,7 @@ import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Sale;
 import io.cinnabar.protocol.inventory.Seat;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,7 @@ final class ModelBooking {
     long expiryTime;
     long retentionMillis;
     byte[] details = new byte[0];
+    Sale sale = Sale.UNKNOWN;
 
     ModelBooking(BookingId id) {
         this.id = id;
@@ -46,7 +48,8 @@ final class ModelBooking {
         retentionMillis = Math.max(10_000, Math.ceilDiv(holdMillis, 1000) * 1000L);
     }
 
-    void purchase(byte[] newDetails) {
+    void purchase(byte[] newDetails, long now) {
+        sale = new Sale("", now - now % 1000);
         status = BookingStatus.PURCHASED;
         expiryTime = 0;
         details = newDetails;
@@ -96,6 +99,7 @@ final class ModelBooking {
                 version,
                 expiryTime,
                 bookedLines,
-                includeDetails ? details : new byte[0]);
+                includeDetails ? details : new byte[0],
+                sale);
     }
 }

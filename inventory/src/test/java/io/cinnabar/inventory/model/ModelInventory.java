@@ -196,7 +196,7 @@ final class ModelInventory {
                     return Change.UPDATED;
                 });
             case Command.Hold hold -> createBooking(hold, booking -> booking.setExpiry(now, hold.holdMillis()));
-            case Command.Buy buy -> createBooking(buy, booking -> booking.purchase(buy.details()));
+            case Command.Buy buy -> createBooking(buy, booking -> booking.purchase(buy.details(), now));
             case Command.EraseDetails erase
             when findBooking(erase.reference()) == null && history.hasEndedWithin(erase.reference()) ->
                 new Receipt(erase.reference(), BookingStatus.CANCELLED, 0, 0, List.of());
@@ -270,7 +270,7 @@ final class ModelInventory {
             case Command.Purchase purchase -> {
                 rejectIf(hasRetiredDeparture, Cause.DEPARTURE_NOT_FOUND);
                 rejectIf(hasUnsellableLine, Cause.SALES_CLOSED);
-                booking.purchase(purchase.details());
+                booking.purchase(purchase.details(), now);
             }
             case Command.Extend extend -> {
                 rejectIf(hasRetiredDeparture, Cause.DEPARTURE_NOT_FOUND);

@@ -4,8 +4,6 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import java.util.Comparator;
 import java.util.HexFormat;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * A position in the stream of events: after the first {@code ordinal} events of the log entry at {@code index}.
@@ -25,9 +23,11 @@ public record EventCursor(long index, int ordinal, long logTime) {
     public static final Comparator<EventCursor> ORDER =
             Comparator.comparingLong(EventCursor::index).thenComparingInt(EventCursor::ordinal);
 
+    /** Matches the result of {@link #toString}. */
+    public static final String TEXT_PATTERN = "[0-9a-f]{12}-[0-7][0-9a-f]{7}-[0-9a-f]{12}";
+
     private static final HexFormat HEX = HexFormat.of();
     private static final int WIDE_FIELD_DIGITS = 12;
-    private static final Pattern TEXT_FORM = Pattern.compile("([0-9a-f]{12})-([0-7][0-9a-f]{7})-([0-9a-f]{12})");
 
     public static EventCursor createAfterEntry(long index, long logTime) {
         return new EventCursor(index, END_OF_ENTRY, logTime);
@@ -35,15 +35,15 @@ public record EventCursor(long index, int ordinal, long logTime) {
 
     /** Parses the result of {@link #toString}. */
     public static EventCursor parse(String text) {
-        Matcher fields = TEXT_FORM.matcher(text);
-        if (!fields.matches()) {
+        if (!text.matches(TEXT_PATTERN)) {
             throw new IllegalArgumentException(
                     "cursor=%s is not the cursor of an event, a page or an export".formatted(text));
         }
+        String[] fields = text.split("-", -1);
         return new EventCursor(
-                HexFormat.fromHexDigitsToLong(fields.group(1)),
-                HexFormat.fromHexDigits(fields.group(2)),
-                HexFormat.fromHexDigitsToLong(fields.group(3)));
+                HexFormat.fromHexDigitsToLong(fields[0]),
+                HexFormat.fromHexDigits(fields[1]),
+                HexFormat.fromHexDigitsToLong(fields[2]));
     }
 
     public static EventCursor read(ByteReader reader) {

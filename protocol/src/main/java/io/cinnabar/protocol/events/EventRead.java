@@ -17,14 +17,16 @@ public record EventRead(Kind kind, EventCursor cursor, long argument) implements
     public enum Kind {
         /** The events after the cursor. The argument is the most to return. */
         EVENTS,
-        /** An empty block at the oldest cursor from which there is no gap. */
+        /** An empty block at the oldest cursor from which there is no gap. Between replicas, the gap is up to the cursor. */
         OLDEST_CURSOR,
         /** An empty block after every command that was acknowledged before the read. */
         LATEST_CURSOR,
         /** An empty block before the first entry whose log time is at least the argument. */
         CURSOR_AT_TIME,
-        /** A block with only the first attachment after the cursor whose key is the argument. */
-        ATTACHMENT
+        /** A block with only an attachment whose key is the argument. The search starts at the cursor. */
+        ATTACHMENT,
+        /** Between replicas: an empty block at the start of the file that has what precedes the cursor. */
+        FILE_START
     }
 
     /** Any other read with this key is malformed. A key that is a hash has this value with a probability of 2^-64. */

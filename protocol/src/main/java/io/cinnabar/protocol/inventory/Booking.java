@@ -22,7 +22,13 @@ public record Booking(
         int version,
         long expiryTime,
         List<BookedLine> lines,
-        byte[] details) {
+        byte[] details,
+        Sale sale) {
+    static Booking readWithSale(ByteReader reader) {
+        return read(reader).addSale(reader);
+    }
+
+    /** Reads all but the sale, which a replica writes after everything that release 0.2 reads. */
     static Booking read(ByteReader reader) {
         BookingReference reference = BookingReference.read(reader);
         BookingStatus status = BookingStatus.read(reader);
@@ -41,7 +47,14 @@ public record Booking(
             }
         }
         lines.sort(Comparator.comparingInt(BookedLine::lineNumber));
-        return new Booking(reference, status, version, expiryTime, List.copyOf(lines), reader.readSizedBytes());
+        return new Booking(
+                reference, status, version, expiryTime, List.copyOf(lines), reader.readSizedBytes(), Sale.UNKNOWN);
+    }
+
+    Booking addSale(ByteReader reader) {
+        return reader.getRemaining() == 0
+                ? this
+                : new Booking(reference, status, version, expiryTime, lines, details, Sale.read(reader));
     }
 
     @Override
@@ -51,6 +64,7 @@ public record Booking(
                 && status == booking.status
                 && version == booking.version
                 && expiryTime == booking.expiryTime
+                && sale.equals(booking.sale)
                 && lines.equals(booking.lines)
                 && Arrays.equals(details, booking.details);
     }
@@ -63,7 +77,7 @@ public record Booking(
     /** Omits the details, which are personal data. */
     @Override
     public String toString() {
-        return "Booking[reference=%s, status=%s, version=%d, expiryTime=%d, lines=%s, details=%d bytes]"
-                .formatted(reference, status, version, expiryTime, lines, details.length);
+        return "Booking[reference=%s, status=%s, version=%d, expiryTime=%d, sale=%s, lines=%s, details=%d bytes]"
+                .formatted(reference, status, version, expiryTime, sale, lines, details.length);
     }
 }

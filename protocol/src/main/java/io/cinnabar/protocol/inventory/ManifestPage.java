@@ -15,6 +15,7 @@ public record ManifestPage(List<Booking> bookings, @Nullable BookingId nextCurso
         Booking[] bookings = new Booking[reader.readUnsignedShort()];
         Arrays.setAll(bookings, index -> Booking.read(reader));
         boolean hasNextPage = reader.readBoolean();
+        Arrays.setAll(bookings, index -> bookings[index].addSale(reader));
         return new ManifestPage(
                 List.of(bookings),
                 hasNextPage ? bookings[bookings.length - 1].reference().id() : null);

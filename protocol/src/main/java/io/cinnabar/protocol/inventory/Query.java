@@ -40,7 +40,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
 
         @Override
         public Result<Booking> decodeResult(ByteReader reader) {
-            return ResultCodec.readResult(reader, Booking::read);
+            return ResultCodec.readResult(reader, Booking::readWithSale);
         }
     }
 

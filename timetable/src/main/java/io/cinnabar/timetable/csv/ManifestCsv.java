@@ -4,6 +4,7 @@ import io.cinnabar.client.named.NamedBooking;
 import io.cinnabar.client.named.NamedLine;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -37,7 +38,9 @@ public final class ManifestCsv {
                 "seat",
                 "class",
                 "details",
-                "details_base64");
+                "details_base64",
+                "sale_time",
+                "seller");
     }
 
     /** Writes the details only in the booking's first row: as text if they are text, otherwise as Base64. */
@@ -64,7 +67,9 @@ public final class ManifestCsv {
                         escapeFormula(seat.seat()),
                         escapeFormula(seat.travelClass()),
                         details,
-                        encodedDetails);
+                        encodedDetails,
+                        Objects.toString(booking.saleTime(), ""),
+                        Objects.toString(booking.seller(), ""));
                 details = "";
                 encodedDetails = "";
             }

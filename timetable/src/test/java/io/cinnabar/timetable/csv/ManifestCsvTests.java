@@ -50,7 +50,8 @@ class ManifestCsvTests {
                 List.of(new NamedLine.BookedSeat("1", "1", "first"), new NamedLine.BookedSeat("1", "2", "first")));
         StringBuilder output = new StringBuilder();
         new ManifestCsv(output)
-                .writeBooking(new NamedBooking("id", "R", BookingStatus.PURCHASED, 1, null, List.of(line), details));
+                .writeBooking(new NamedBooking(
+                        "id", "R", BookingStatus.PURCHASED, 1, null, List.of(line), details, null, null));
         try (CSVParser parser = CSVParser.parse(
                 output.substring(1), CSVFormat.RFC4180.builder().setHeader().get())) {
             return parser.getRecords();

@@ -12,22 +12,42 @@ public interface Authenticator {
     @Nullable
     Role findRole(String token);
 
+    /** Returns the name that an accepted token was issued under, or an empty one if tokens are not checked. */
+    default String getTokenName(String token) {
+        return "";
+    }
+
     /** Returns whether a token with this {@link TokenEntry#hash} is accepted. */
     boolean acceptsHash(String tokenHash);
 
     /** Accepts exactly {@code entries}. The lookup compares hashes, so its timing reveals nothing about a token. */
     static Authenticator create(List<TokenEntry> entries) {
-        Map<String, Role> rolesByHash = new HashMap<>();
-        entries.forEach(entry -> rolesByHash.put(entry.hash(), entry.role()));
+        Map<String, TokenEntry> entriesByHash = new HashMap<>();
+        entries.forEach(entry -> entriesByHash.put(entry.hash(), entry));
         return new Authenticator() {
             @Override
             public @Nullable Role findRole(String token) {
-                return rolesByHash.get(TokenEntry.hashToken(token));
+                TokenEntry entry = entriesByHash.get(TokenEntry.hashToken(token));
+                return entry == null ? null : entry.role();
+            }
+
+            @Override
+            public String getTokenName(String token) {
+                TokenEntry entry = entriesByHash.get(TokenEntry.hashToken(token));
+                if (entry == null) {
+                    return "";
+                }
+                // A rotation renames the entry to NAME.previous, but the token still has its name.
+                String owner = TokenFormat.getTokenOwner(token);
+                return owner.startsWith(TokenFormat.TOKEN_PREFIX)
+                                && (TokenFormat.TOKEN_PREFIX + entry.name()).startsWith(owner + ".")
+                        ? owner.substring(TokenFormat.TOKEN_PREFIX.length())
+                        : entry.name();
             }
 
             @Override
             public boolean acceptsHash(String tokenHash) {
-                return rolesByHash.containsKey(tokenHash);
+                return entriesByHash.containsKey(tokenHash);
             }
         };
     }

@@ -94,6 +94,7 @@ class SalesAuditTests {
                 1,
                 0,
                 List.of(new BookedLine(0, DEPARTURE, 0, 1, List.of(SEAT), 0)),
-                details);
+                details,
+                io.cinnabar.protocol.inventory.Sale.UNKNOWN);
     }
 }
