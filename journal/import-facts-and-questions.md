@@ -20,7 +20,22 @@ question, and each needless question had got an exemption that could sell a seat
 - "The departure is this trip" does not answer an overlap with stops that the departure keeps. "None of these" does.
 - A retired departure cannot store a record, so its answer is stored as an ignored train.
 - `feedHash` of a schedule is that of the feed's own stops and flags. Hashing the derived value would make a manual change of stops look like a change of the feed.
-- The random editions keep their oracle, but their operator now merges each split train by rows, since trips are no longer joined or cut.
+- The random editions keep their oracle. Their operator merges only the split of a booked departure, answers a join of two booked ones with `ignore`, and retimes those.
+- The model of the inventory found that loading a retired departure again dropped its record, but kept its source.
+- With 150 seeds instead of 40, random answers broke "a repeat changes nothing" in 8: a departure that `ignore` had frozen could never match again, so it asked at each import. It now matches by equal key, calls and times.
+- Ignoring one trip counted as "none of the others", which created a second departure for the departure's own train if that had moved. The others are now asked again.
+- Ignoring a trip froze its departure even if that match was hours off, which kept a cancelled train on sale. Only a match within 30 minutes is frozen.
+- Replaying the former tests of omitted rows: once dated rows had merged two listings with different times, later dates loaded both. The feed record now keeps the merged keys, which widen the overlap question to 30 minutes.
+
+## What `--accept-plan` declares
+
+It first proposed "none of these" for every departure without a train. A train with a new number and three minutes' delay was then sold twice by the printed command.
+
+| Option | Result |
+|---|---|
+| No proposal where a candidate has a common section | Not built. A national feed has hundreds of such questions, each of which would need an edited row. |
+| One hash for each kind of answer | Not built. A script would pass all of them. |
+| Propose the nearest plausible candidate, or `ignore` for a join, and print every declaration in words before the command and after it | Chosen. A train that changes its key and moves by over 30 minutes, or one train under two numbers, still needs the operator to read. |
 
 ## Costs
 

@@ -200,8 +200,10 @@ public final class ImportCommand extends ClientCommand {
         if (planFile != null) {
             Map<String, String> notesByRow = new LinkedHashMap<>();
             report.questions()
-                    .forEach(question ->
-                            notesByRow.put(question.answers().getFirst(), String.join("; ", question.listMessages())));
+                    .forEach(question -> notesByRow.put(
+                            question.answers().getFirst(),
+                            "declares that %s; %s"
+                                    .formatted(question.proposal(), String.join("; ", question.listMessages()))));
             timetable.settings().assignedNames().writeFile(planFile, notesByRow);
         }
         long undecidedCount = loader.countUndecidedWithdrawals();
@@ -227,8 +229,13 @@ public final class ImportCommand extends ClientCommand {
         }
         if (report.planHash() != null) {
             err.printf(
-                    "%d questions are open. If the first answer of each is true, run:%n  %s --accept-plan %s%n",
-                    report.questions().size(), formatCommandLine(), report.planHash());
+                    "Open questions: %d. Their first answers declare that:%n",
+                    report.questions().size());
+            report.questions()
+                    .forEach(question -> err.println("  " + Table.removeControlCharacters(question.proposal())));
+            err.printf(
+                    "The import cannot verify these. Only if each is true, run:%n  %s --accept-plan %s%n",
+                    formatCommandLine(), report.planHash());
             err.println(
                     "Otherwise write the answers to a file with --plan FILE, correct them, and pass that file as --train-names.");
         }
@@ -294,6 +301,8 @@ public final class ImportCommand extends ClientCommand {
     }
 
     private void printReport(TimetableLoader.Report report, PrintWriter out) {
+        report.acceptedProposals()
+                .forEach(proposal -> out.println("accepted  " + Table.removeControlCharacters(proposal)));
         int unbookedCount = 0;
         for (Difference difference : report.differences()) {
             boolean needsAttention = switch (difference.kind()) {

@@ -126,24 +126,18 @@ public final class AssignedNames {
         Files.write(file, lines);
     }
 
-    /** Returns the answer that identifies {@code train} as the departure {@code id}. */
-    public static String formatRow(Train train, DepartureId id, String questionId) {
+    /** Returns an answer about the departure {@code id}. Without a {@code status}, it is {@code train}. */
+    public static String formatRow(@Nullable Train train, DepartureId id, @Nullable Status status, String questionId) {
+        LocalDate date = train == null ? id.getServiceDate() : train.getDate();
         return formatCells(
-                train.getTripId(),
-                id.getServiceDate().equals(train.getDate()) ? id.getTrain() : id.toString(),
-                train.getDate().toString(),
-                "",
-                formatStartTime(train.getRun().isRepetition() ? train.getRun().getStartSeconds() : Call.NO_TIME),
-                questionId);
-    }
-
-    public static String formatRow(DepartureId id, Status status, String questionId) {
-        return formatCells(
-                "",
-                id.getTrain(),
-                id.getServiceDate().toString(),
-                status.name().toLowerCase(Locale.ROOT),
-                "",
+                train == null ? "" : train.getTripId(),
+                id.getServiceDate().equals(date) ? id.getTrain() : id.toString(),
+                date.toString(),
+                status == null ? "" : status.name().toLowerCase(Locale.ROOT),
+                formatStartTime(
+                        train != null && train.getRun().isRepetition()
+                                ? train.getRun().getStartSeconds()
+                                : Call.NO_TIME),
                 questionId);
     }
 
@@ -184,12 +178,10 @@ public final class AssignedNames {
     /** Returns those that merge the trips of {@code train}, each with its date or {@link LocalDate#MAX}. */
     public Map<String, LocalDate> listMergingRows(Train train) {
         Map<String, LocalDate> datesByRow = new HashMap<>();
-        if (train.getMerge() == Train.Merge.BY_NAME) {
-            train.listNamingTrips().stream()
-                    .flatMap(trip -> findRow(trip.getRun(), trip.getDate()).stream())
-                    .forEach(row -> datesByRow.put(
-                            row.format(), requireNonNullElse(row.key().date(), LocalDate.MAX)));
-        }
+        train.listTripsMergedByRows().stream()
+                .flatMap(trip -> findRow(trip.getRun(), trip.getDate()).stream())
+                .forEach(row -> datesByRow.put(
+                        row.format(), requireNonNullElse(row.key().date(), LocalDate.MAX)));
         return datesByRow;
     }
 

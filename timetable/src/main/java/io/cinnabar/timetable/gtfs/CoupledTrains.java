@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /** Finds the pairs of trains that have a common section and an equal time on it, unless rows give them two names. */
 final class CoupledTrains {
@@ -17,16 +18,24 @@ final class CoupledTrains {
     private CoupledTrains() {}
 
     static List<List<Train>> findPairs(List<Train> trains, BiPredicate<Train, Train> isSelected) {
+        return findPairs(trains, SEARCH_WINDOW_SECONDS, isSelected, Alignment::hasEqualTimeOnSection);
+    }
+
+    static List<List<Train>> findPairs(
+            List<Train> trains,
+            int windowSeconds,
+            BiPredicate<Train, Train> isSelected,
+            Predicate<Alignment> runsTogether) {
         ItineraryIndex<Train> index = new ItineraryIndex<>(trains, Train::getItinerary);
         Set<Train> visited = new HashSet<>();
         List<List<Train>> pairs = new ArrayList<>();
         for (Train train : trains) {
             visited.add(train);
-            for (Train other : index.findNear(train.getItinerary(), SEARCH_WINDOW_SECONDS)) {
+            for (Train other : index.findNear(train.getItinerary(), windowSeconds)) {
                 if (!visited.contains(other)
                         && !train.isAssignedApartFrom(other)
                         && isSelected.test(train, other)
-                        && new Alignment(train.getItinerary(), other.getItinerary()).hasEqualTimeOnSection()) {
+                        && runsTogether.test(new Alignment(train.getItinerary(), other.getItinerary()))) {
                     pairs.add(List.of(train, other));
                 }
             }

@@ -230,9 +230,7 @@ final class OverlappingTrips {
                     leading.getDate(),
                     itinerary,
                     leading.getAssignedName() == null ? trip.getAssignment() : leading.getAssignment(),
-                    isDeclared || leading.getMerge() == Train.Merge.BY_NAME
-                            ? Train.Merge.BY_NAME
-                            : Train.Merge.BY_TIMES,
+                    isDeclared || !leading.listTripsMergedByRows().isEmpty(),
                     group);
             warnings.add(
                     trip.getRun().location(),

@@ -2,6 +2,7 @@ package io.cinnabar.timetable.gtfs;
 
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -10,6 +11,7 @@ import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The validated trains of a feed.
@@ -63,10 +65,21 @@ public record Timetable(
 
     /** Returns the pairs of trains that run together, of which at least one is imported. */
     public List<List<Train>> listOverlaps() {
+        return CoupledTrains.findPairs(trains, this::isEitherImported);
+    }
+
+    /** The same for the selected trains, which need no equal time on their common section. */
+    public List<List<Train>> listNearPairs(Predicate<Train> isSelected) {
         return CoupledTrains.findPairs(
-                trains,
-                (first, second) -> settings.dates().contains(first.getDate())
-                        || settings.dates().contains(second.getDate()));
+                trains.stream().filter(isSelected).toList(),
+                PossibleDuplicates.MIN_NUMBER_REUSE_SECONDS,
+                (first, second) ->
+                        isEitherImported(first, second) && !first.getTripId().equals(second.getTripId()),
+                Alignment::hasCommonSection);
+    }
+
+    private boolean isEitherImported(Train first, Train second) {
+        return settings.dates().contains(first.getDate()) || settings.dates().contains(second.getDate());
     }
 
     /** Returns the definition of {@code train} as the departure {@code id}, whose name an earlier edition may have set. */

@@ -14,18 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A physical train of the feed on one service date: a trip, or several trips that overlap. Compared by identity. */
 public final class Train {
-    /** What has made several trips one train. */
-    public enum Merge {
-        NONE,
-        BY_TIMES,
-        BY_NAME
-    }
-
     private final Run run;
     private final LocalDate date;
     private final Itinerary itinerary;
     private final @Nullable Assignment assignment;
-    private final Merge merge;
+    private final boolean isMergedByRows;
 
     /** The trips that it merges; empty if it is a single trip. */
     private final List<Train> mergedTrips;
@@ -37,14 +30,14 @@ public final class Train {
             LocalDate date,
             Itinerary itinerary,
             @Nullable Assignment assignment,
-            Merge merge,
+            boolean isMergedByRows,
             List<Train> mergedTrips) {
         this.mergedTrips = mergedTrips;
         this.run = run;
         this.date = date;
         this.itinerary = itinerary;
         this.assignment = assignment;
-        this.merge = merge;
+        this.isMergedByRows = isMergedByRows;
     }
 
     static Train create(Run run, LocalDate date, ZoneId zone, AssignedNames names) {
@@ -55,7 +48,7 @@ public final class Train {
                 date,
                 new Itinerary(origin + run.shiftSeconds(), run.calls()),
                 names.findAssignment(run, date),
-                Merge.NONE,
+                false,
                 List.of());
     }
 
@@ -118,13 +111,9 @@ public final class Train {
                                 && !assignment.departureDate().equals(otherAssignment.departureDate())));
     }
 
-    /** Returns whether both are one start of one trip, whatever their dates. */
-    public boolean hasRunOf(Train other) {
-        return getTripId().equals(other.getTripId()) && run.getStartSeconds() == other.run.getStartSeconds();
-    }
-
-    public Merge getMerge() {
-        return merge;
+    /** Returns nothing unless rows of {@code --train-names} have made several trips this train. */
+    public List<Train> listTripsMergedByRows() {
+        return isMergedByRows ? listNamingTrips() : List.of();
     }
 
     @Nullable
@@ -142,13 +131,10 @@ public final class Train {
         return TrainNames.findFreeName(this, isFree);
     }
 
-    /** Returns the trips whose rows must change together to rename it. Each has its own service date. */
+    /** Returns those of its trips that a row names. Each has its own service date. */
     List<Train> listNamingTrips() {
-        return mergedTrips.isEmpty()
-                ? List.of(this)
-                : mergedTrips.stream()
-                        .filter(trip -> assignment == null ? hasRunOf(trip) : trip.assignment != null)
-                        .toList();
+        return (mergedTrips.isEmpty() ? List.of(this) : mergedTrips)
+                .stream().filter(trip -> trip.assignment != null).toList();
     }
 
     void setName(String name) {

@@ -92,8 +92,10 @@ final class FeedInputs {
         timetable.trains().forEach(train -> mergingRows.putAll(names.listMergingRows(train)));
         Set<FeedRecord.IgnoredTrain> ignoredTrains = new HashSet<>(resolution.getIgnoredTrains());
         ignoredTrains.removeIf(ignored -> ignored.departure().getServiceDate().isBefore(expiryDate));
+        Map<Long, LocalDate> mergedKeys = new HashMap<>(resolution.getMergedKeys());
+        mergedKeys.values().removeIf(date -> date.isBefore(expiryDate));
         FeedRecord record = new FeedRecord(
-                timetable.settings().listFlags(), mergingRows, resolution.getCoupledPairs(), ignoredTrains);
+                timetable.settings().listFlags(), mergingRows, mergedKeys, resolution.getCoupledPairs(), ignoredTrains);
         Map<String, FeedRecord> records = new TreeMap<>(recordsByFeedName);
         if (!record.equals(records.put(feedName, record))) {
             submitter.storeFeedRecords(FeedRecord.encodeAll(records));
@@ -121,7 +123,7 @@ final class FeedInputs {
             boolean isLatest =
                     latestDates.computeIfAbsent(former.feedName(), _ -> date).equals(date);
             FeedRecord record = records.computeIfAbsent(
-                    former.feedName(), _ -> new FeedRecord(new HashMap<>(), Map.of(), Set.of(), Set.of()));
+                    former.feedName(), _ -> new FeedRecord(new HashMap<>(), Map.of(), Map.of(), Set.of(), Set.of()));
             for (String flag : former.flags()) {
                 if (flag.equals(V1Record.MERGING_ROWS)
                         && !sharedNames.contains(summary.id().getTrain())) {

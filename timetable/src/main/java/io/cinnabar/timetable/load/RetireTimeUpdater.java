@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Updates the imported retire times of the departures that an import does not replace, and keeps their status. */
 final class RetireTimeUpdater {
     private record Update(
-            LoadedDeparture departure, @Nullable Instant retireTime) {}
+            LoadedDeparture departure,
+            DepartureRecord record,
+            @Nullable Instant retireTime) {}
 
     private RetireTimeUpdater() {}
 
@@ -37,13 +39,10 @@ final class RetireTimeUpdater {
             List<LoadedDeparture> departures) {
         Map<DepartureId, Update> updates = new HashMap<>();
         for (LoadedDeparture departure : plan.absentDepartures) {
+            DepartureRecord record = plan.resolution.getRecordWithIgnoredTimes(departure);
             updates.put(
                     departure.getId(),
-                    new Update(
-                            departure,
-                            timetable
-                                    .settings()
-                                    .computeRetireTime(departure.getRecord().latestStopTime())));
+                    new Update(departure, record, timetable.settings().computeRetireTime(record.latestStopTime())));
         }
         for (LoadedDeparture departure : departures) {
             Difference difference = plan.differences.get(departure.getId());
@@ -51,16 +50,14 @@ final class RetireTimeUpdater {
                     && difference.needsDecision()
                     && departure.hasBookings()
                     && !departure.belongsToOtherFeed(plan.options.feedName())) {
-                updates.put(departure.getId(), new Update(departure, null));
+                updates.put(departure.getId(), new Update(departure, departure.getRecord(), null));
             }
         }
         updates.values()
-                .removeIf(update -> update.departure()
-                                .getRecord()
-                                .getOwnership(Field.RETIRE_TIME)
-                                .isManual()
-                        || Objects.equals(
-                                update.retireTime(), update.departure().getRetireTime()));
+                .removeIf(update ->
+                        update.record().getOwnership(Field.RETIRE_TIME).isManual()
+                                || Objects.equals(
+                                        update.retireTime(), update.departure().getRetireTime()));
         if (updates.isEmpty()) {
             return;
         }
@@ -85,9 +82,8 @@ final class RetireTimeUpdater {
             FencedSubmitter submitter, Update update, DepartureDefinition before, DepartureState state) {
         DepartureDefinition after = new DepartureDefinition(
                 before.id(), before.stops(), before.coaches(), before.salesCloseTime(), update.retireTime());
-        DepartureRecord record = update.departure()
-                .getRecord()
-                .withImportedRetireTime(new Field.Hasher().computeHash(Field.RETIRE_TIME, after));
+        DepartureRecord record =
+                update.record().withImportedRetireTime(new Field.Hasher().computeHash(Field.RETIRE_TIME, after));
         return submitter.submitCommand(
                 new Command.ImportDeparture(after, state.importSource(), state), record.encode(), true);
     }

@@ -43,6 +43,7 @@ public final class TimetableLoader {
      *
      * @param expiredCount departures that are not loaded because their retire time has passed
      * @param planHash accepts the proposed answers of {@code questions}; null if there are none
+     * @param acceptedProposals what {@code --accept-plan} has declared
      * @param loadWarnings about the import as a whole
      */
     public record Report(
@@ -58,6 +59,7 @@ public final class TimetableLoader {
             List<Difference> differences,
             List<Question> questions,
             @Nullable String planHash,
+            List<String> acceptedProposals,
             List<String> loadWarnings) {
         /** Returns the number of departures that need the operator's action. */
         public int countUnresolved() {
@@ -177,6 +179,7 @@ public final class TimetableLoader {
                         .toList(),
                 questions,
                 questions.isEmpty() ? null : Question.computePlanHash(questions),
+                plan.resolution.listAcceptedProposals(),
                 otherFeedCount == 0 || !options.feedName().isEmpty()
                         ? List.of()
                         : List.of(

@@ -115,6 +115,13 @@ public record DepartureRecord(
         return observeStops(itinerary, newOwners);
     }
 
+    DepartureRecord observeTime(Instant time) {
+        return time.isAfter(latestStopTime)
+                ? new DepartureRecord(
+                        feedName, number, keys, tripHash, assignedName, calls, stationHashes, time, owners)
+                : this;
+    }
+
     /** Returns this after an import has set a retire time that has {@code hash}. */
     public DepartureRecord withImportedRetireTime(long hash) {
         Map<Field, Ownership> newOwners = new EnumMap<>(owners);

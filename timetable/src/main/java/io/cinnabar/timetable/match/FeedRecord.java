@@ -14,14 +14,16 @@ import java.util.stream.Collectors;
  *
  * @param flags the values of the flags that every import needs, by name
  * @param mergingRows the rows of {@code --train-names} that have merged trips, each with the last date to which it applies
+ * @param mergedKeys the hashes of the keys and trip ids of those trips, each with the last date of its merge
  * @param coupledPairs the hashes of the overlap questions whose answer was {@code coupled}
  */
 public record FeedRecord(
         Map<String, String> flags,
         Map<String, LocalDate> mergingRows,
+        Map<Long, LocalDate> mergedKeys,
         Set<Long> coupledPairs,
         Set<IgnoredTrain> ignoredTrains) {
-    public static final FeedRecord EMPTY = new FeedRecord(Map.of(), Map.of(), Set.of(), Set.of());
+    public static final FeedRecord EMPTY = new FeedRecord(Map.of(), Map.of(), Map.of(), Set.of(), Set.of());
 
     private static final int VERSION = 1;
 
@@ -43,15 +45,17 @@ public record FeedRecord(
         }
         ByteReader reader = new ByteReader(encoded);
         DepartureRecord.requireVersion(reader, VERSION);
+        Supplier<LocalDate> readDate = () -> LocalDate.ofEpochDay(reader.readLong());
         return readMap(
                 reader,
+                reader::readString,
                 () -> new FeedRecord(
-                        readMap(reader, reader::readString),
-                        readMap(reader, () -> LocalDate.ofEpochDay(reader.readLong())),
+                        readMap(reader, reader::readString, reader::readString),
+                        readMap(reader, reader::readString, readDate),
+                        readMap(reader, reader::readLong, readDate),
                         Set.copyOf(reader.readList(ByteReader::readLong)),
                         Set.copyOf(reader.readList(_ -> new IgnoredTrain(
-                                new DepartureId(reader.readString(), LocalDate.ofEpochDay(reader.readLong())),
-                                reader.readLong())))));
+                                new DepartureId(reader.readString(), readDate.get()), reader.readLong())))));
     }
 
     private void write(ByteWriter writer) {
@@ -62,6 +66,10 @@ public record FeedRecord(
                         mergingRows.entrySet(),
                         (row, _) -> writer.writeString(row.getKey())
                                 .writeLong(row.getValue().toEpochDay()))
+                .writeList(
+                        mergedKeys.entrySet(),
+                        (key, _) -> writer.writeLong(key.getKey())
+                                .writeLong(key.getValue().toEpochDay()))
                 .writeList(coupledPairs, (pair, _) -> writer.writeLong(pair))
                 .writeList(ignoredTrains, (ignored, _) -> {
                     writer.writeString(ignored.departure().getTrain())
@@ -70,8 +78,8 @@ public record FeedRecord(
                 });
     }
 
-    private static <T> Map<String, T> readMap(ByteReader reader, Supplier<T> readValue) {
-        return reader.readList(_ -> Map.entry(reader.readString(), readValue.get())).stream()
+    private static <K, V> Map<K, V> readMap(ByteReader reader, Supplier<K> readKey, Supplier<V> readValue) {
+        return reader.readList(_ -> Map.entry(readKey.get(), readValue.get())).stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 }

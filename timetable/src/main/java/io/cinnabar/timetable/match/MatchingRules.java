@@ -42,9 +42,11 @@ final class MatchingRules {
         takenDepartures = new HashSet<>(excludedDepartures);
     }
 
-    Matching matchTrains(List<LoadedDeparture> departures) {
+    /** One of {@code frozenDepartures} gets only a train with its key, calls and times. */
+    Matching matchTrains(List<LoadedDeparture> departures, Set<LoadedDeparture> frozenDepartures) {
         pairNearest(
                 departures.stream()
+                        .filter(departure -> !frozenDepartures.contains(departure))
                         .filter(departure ->
                                 scope.overwritesManual() || !departure.belongsToOtherFeed(scope.feedName()))
                         .toList(),
@@ -52,14 +54,17 @@ final class MatchingRules {
                 train -> train.getAssignedName() == null ? "" : train.getName());
         // A departure that the last edition had precedes one that was withdrawn, or that an operator created.
         for (boolean isCurrent : new boolean[] {true, false}) {
-            List<LoadedDeparture> candidates = departures.stream()
+            Map<Boolean, List<LoadedDeparture>> byFrozen = departures.stream()
                     .filter(departure ->
                             !departure.belongsToOtherFeed(scope.feedName()) && departure.isInLastEdition() == isCurrent)
-                    .toList();
+                    .collect(Collectors.partitioningBy(frozenDepartures::contains));
+            List<LoadedDeparture> candidates = byFrozen.getOrDefault(false, List.of());
             pairEqualCalls(candidates, true);
+            pairEqualCalls(byFrozen.getOrDefault(true, List.of()), true);
             pairEqualCalls(candidates, false);
             pairNearest(candidates, departure -> departure.getRecord().keys(), TrainHashes::hashKey);
         }
+        takenDepartures.addAll(frozenDepartures);
         return createMatching(departures);
     }
 

@@ -43,6 +43,12 @@ record Overlap(long hash, List<Train> trains, @Nullable LoadedDeparture departur
                 id.getServiceDate(),
                 "%s and %s run together, so they are either coupled trains with their own coaches, or one train whose trips need one name in --train-names"
                         .formatted(train, departure == null ? trains.getLast() : departure),
-                List.of(AssignedNames.formatRow(id, AssignedNames.Status.COUPLED, questionId)));
+                "%s and %s have their own coaches on every date; if they are one train, its seats are sold twice"
+                        .formatted(
+                                train.getBaseName(),
+                                departure == null
+                                        ? trains.getLast().getBaseName()
+                                        : departure.getId().getTrain()),
+                List.of(AssignedNames.formatRow(null, id, AssignedNames.Status.COUPLED, questionId)));
     }
 }

@@ -8,9 +8,11 @@ import java.util.List;
  * What an import cannot decide.
  *
  * @param questionId binds an answer to the facts that raised the question
- * @param answers alternative rows of {@code --train-names}; the first is the proposal
+ * @param proposal what the first answer declares
+ * @param answers alternative rows of {@code --train-names}
  */
-public record Question(String questionId, String train, LocalDate date, String text, List<String> answers) {
+public record Question(
+        String questionId, String train, LocalDate date, String text, String proposal, List<String> answers) {
     /** The letter keeps a spreadsheet from reading it as a number. */
     static String formatId(long hash) {
         return "q" + HexFormat.of().toHexDigits(hash);

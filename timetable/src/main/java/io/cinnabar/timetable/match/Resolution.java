@@ -1,8 +1,12 @@
 package io.cinnabar.timetable.match;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.timetable.gtfs.AssignedNames;
 import io.cinnabar.timetable.gtfs.Train;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,9 +15,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Matches a feed with the departures, and applies the operator's answers until none fits an open question. */
 public final class Resolution {
@@ -23,6 +30,7 @@ public final class Resolution {
     private final AssignedNames rows;
     private final List<LoadedDeparture> departures;
     private final List<Overlap> feedOverlaps;
+    private final Map<Long, LocalDate> mergedKeys;
     private final Set<Long> coupledPairs;
     private final Set<FeedRecord.IgnoredTrain> ignoredTrains;
     private final Map<Train, LoadedDeparture> answeredMatches = new HashMap<>();
@@ -30,9 +38,13 @@ public final class Resolution {
     /** The state in which each departure got its answer. A train that a later answer changes raises a new question. */
     private final Map<LoadedDeparture, Questions> answeredDepartures = new HashMap<>();
 
-    private final Set<LoadedDeparture> frozenDepartures = new HashSet<>();
+    /** The departures that an {@code ignore} answer keeps as they are, each with the latest time of its ignored trains. */
+    private final Map<LoadedDeparture, Instant> frozenDepartures = new HashMap<>();
+
     private final Map<LoadedDeparture, Question> identityQuestions = new LinkedHashMap<>();
     private final List<Overlap> overlaps = new ArrayList<>();
+    private final List<String> acceptedProposals = new ArrayList<>();
+    private Map<LoadedDeparture, Proposal> proposals = Map.of();
     private Matching matching;
     private Questions questions;
 
@@ -49,13 +61,23 @@ public final class Resolution {
         this.scope = scope;
         this.departures = departures;
         rows = scope.timetable().settings().assignedNames();
-        feedOverlaps = scope.timetable().listOverlaps().stream()
+        mergedKeys = new HashMap<>(record.mergedKeys());
+        scope.timetable().trains().forEach(this::recordMergedKeys);
+        feedOverlaps = Stream.concat(
+                        scope.timetable().listOverlaps().stream(),
+                        scope
+                                .timetable()
+                                .listNearPairs(train -> mergedKeys.containsKey(TrainHashes.hashKey(train))
+                                        || mergedKeys.containsKey(TrainHashes.hashTripId(train.getTripId())))
+                                .stream())
                 .map(Overlap::createForTrains)
                 .toList();
         coupledPairs = new HashSet<>(record.coupledPairs());
         coupledPairs.addAll(rows.listCoupledPairs());
         ignoredTrains = new HashSet<>(record.ignoredTrains());
+        matching = new Matching(List.of(), List.of());
         do {
+            freezeOwnersOfIgnoredTrains();
             matching = matchTrains();
             questions = new Questions(scope, matching, departures);
             collectQuestions();
@@ -96,7 +118,17 @@ public final class Resolution {
 
     /** Returns whether an {@code ignore} answer keeps {@code departure} as it is. */
     public boolean isFrozen(LoadedDeparture departure) {
-        return frozenDepartures.contains(departure);
+        return frozenDepartures.containsKey(departure);
+    }
+
+    /** An ignored train may be the departure's, so its bookings must outlast that too. */
+    public DepartureRecord getRecordWithIgnoredTimes(LoadedDeparture departure) {
+        return departure.getRecord().observeTime(frozenDepartures.getOrDefault(departure, Instant.EPOCH));
+    }
+
+    /** Returns what {@code --accept-plan} has declared. */
+    public List<String> listAcceptedProposals() {
+        return acceptedProposals;
     }
 
     public Set<Long> getCoupledPairs() {
@@ -107,10 +139,41 @@ public final class Resolution {
         return ignoredTrains;
     }
 
+    public Map<Long, LocalDate> getMergedKeys() {
+        return mergedKeys;
+    }
+
+    /** A key that all merged trips have can be that of a line, whose other trains were not merged. */
+    private void recordMergedKeys(Train train) {
+        for (Train trip : train.listTripsMergedByRows()) {
+            boolean hasOwnKey = train.listTripsMergedByRows().stream()
+                    .anyMatch(other -> !other.getNumberKey().equals(trip.getNumberKey()));
+            long tripHash = TrainHashes.hashTripId(trip.getTripId());
+            for (long hash : List.of(tripHash, hasOwnKey ? TrainHashes.hashKey(trip) : tripHash)) {
+                mergedKeys.merge(hash, train.getDate(), BinaryOperator.maxBy(LocalDate::compareTo));
+            }
+        }
+    }
+
+    /** A departure whose own train an answer about another has ignored stays too, unless that match is uncertain. */
+    private void freezeOwnersOfIgnoredTrains() {
+        Set<Long> hashes =
+                ignoredTrains.stream().map(FeedRecord.IgnoredTrain::trainHash).collect(Collectors.toSet());
+        for (Matching.Match match : hashes.isEmpty() ? List.<Matching.Match>of() : matching.matches()) {
+            LoadedDeparture owner = match.loaded();
+            if (owner != null
+                    && hashes.contains(TrainHashes.hashTrain(match.train()))
+                    && !answeredDepartures.containsKey(owner)
+                    && owner.alignRecordedCalls(match.train()).getMaxShiftSeconds() <= Matching.MAX_SHIFT_SECONDS) {
+                ignoreTrain(owner, match.train());
+            }
+        }
+    }
+
     private Matching matchTrains() {
         Map<Long, List<FeedRecord.IgnoredTrain>> ignoredByHash =
                 ignoredTrains.stream().collect(Collectors.groupingBy(FeedRecord.IgnoredTrain::trainHash));
-        Set<DepartureId> frozenIds = new HashSet<>();
+        Map<DepartureId, Instant> latestTimesById = new HashMap<>();
         List<Train> trains = new ArrayList<>();
         for (Train train : scope.timetable().trains()) {
             List<FeedRecord.IgnoredTrain> entries =
@@ -118,20 +181,21 @@ public final class Resolution {
             if (entries == null) {
                 trains.add(train);
             } else {
-                entries.forEach(entry -> frozenIds.add(entry.departure()));
+                Consumer<DepartureId> freeze = id -> latestTimesById.put(
+                        id, train.getItinerary().findLatestTime(latestTimesById.getOrDefault(id, Instant.EPOCH)));
+                entries.forEach(entry -> freeze.accept(entry.departure()));
                 LoadedDeparture answered = answeredMatches.remove(train);
                 if (answered != null) {
                     ignoreTrain(answered, train);
-                    frozenIds.add(answered.getId());
+                    freeze.accept(answered.getId());
                 }
             }
         }
         departures.stream()
-                .filter(departure -> frozenIds.contains(departure.getId()))
-                .forEach(frozenDepartures::add);
-        Set<LoadedDeparture> excluded = new HashSet<>(frozenDepartures);
-        excluded.addAll(answeredDepartures.keySet());
-        return new MatchingRules(scope, trains, answeredMatches, excluded).matchTrains(departures);
+                .filter(departure -> latestTimesById.containsKey(departure.getId()))
+                .forEach(departure -> frozenDepartures.put(departure, latestTimesById.get(departure.getId())));
+        return new MatchingRules(scope, trains, answeredMatches, answeredDepartures.keySet())
+                .matchTrains(departures, frozenDepartures.keySet());
     }
 
     private void collectQuestions() {
@@ -142,13 +206,14 @@ public final class Resolution {
         feedOverlaps.stream()
                 .filter(overlap -> trains.containsAll(overlap.trains()))
                 .forEach(overlaps::add);
+        Map<LoadedDeparture, Set<Train>> candidatesByDeparture = new LinkedHashMap<>();
         for (LoadedDeparture departure : departures) {
-            if (!questions.needsIdentity(departure) && !isFrozen(departure)) {
+            if (!questions.needsIdentity(departure) && !(isFrozen(departure) && departure.isOnSale())) {
                 continue;
             }
             Set<Train> candidates = listCandidates(departure);
             if (!candidates.isEmpty()) {
-                identityQuestions.put(departure, createQuestion(departure, candidates));
+                candidatesByDeparture.put(departure, candidates);
             } else if (!answeredDepartures.containsKey(departure)
                     || isFrozen(departure)
                     || questions.findTrain(departure) != null) {
@@ -158,6 +223,9 @@ public final class Resolution {
                         .forEach(train -> overlaps.add(Overlap.createForDeparture(train, departure, scope.feedName())));
             }
         }
+        proposals = Proposal.computeAll(candidatesByDeparture, matching, scope);
+        candidatesByDeparture.forEach(
+                (departure, candidates) -> identityQuestions.put(departure, createQuestion(departure, candidates)));
         overlaps.removeIf(overlap -> coupledPairs.contains(overlap.hash()));
     }
 
@@ -186,19 +254,17 @@ public final class Resolution {
                         .mapToLong(train -> TrainHashes.combineHashes(
                                 TrainHashes.hashTrain(train), TrainHashes.hashText(train.getTripId())))
                         .sum()));
-        Train ownTrain = questions.findTrain(departure);
+        Proposal proposal = requireNonNull(proposals.get(departure));
         List<Train> printed = candidates.stream()
-                .map(train -> Map.entry(train, train.equals(ownTrain) ? -1 : departure.estimateDistance(train)))
+                .map(train -> Map.entry(train, train.equals(proposal.train()) ? -1 : departure.estimateDistance(train)))
                 .sorted(Map.Entry.comparingByValue())
                 .limit(MAX_PRINTED_CANDIDATES)
                 .map(Map.Entry::getKey)
                 .toList();
-        List<String> answers = new ArrayList<>();
-        printed.forEach(train -> answers.add(AssignedNames.formatRow(train, id, questionId)));
-        AssignedNames.Status absence =
-                scope.isExpected(departure) ? AssignedNames.Status.CANCELLED : AssignedNames.Status.SEPARATE;
-        answers.add(ownTrain == null ? 0 : answers.size(), AssignedNames.formatRow(id, absence, questionId));
-        answers.add(AssignedNames.formatRow(id, AssignedNames.Status.IGNORE, questionId));
+        Set<Proposal> answers = new LinkedHashSet<>(List.of(proposal));
+        printed.forEach(train -> answers.add(new Proposal(null, train)));
+        answers.add(Proposal.createAbsence(departure, scope));
+        answers.add(new Proposal(AssignedNames.Status.IGNORE, null));
         String text = "it is unclear whether %s is %s%s"
                 .formatted(
                         departure,
@@ -211,54 +277,65 @@ public final class Resolution {
                         candidates.size() > printed.size()
                                 ? " or one of %d other trains".formatted(candidates.size() - printed.size())
                                 : "");
-        return new Question(questionId, id.getTrain(), id.getServiceDate(), text, answers);
+        return new Question(
+                questionId,
+                id.getTrain(),
+                id.getServiceDate(),
+                text,
+                proposal.describe(departure),
+                answers.stream()
+                        .map(answer -> answer.formatRow(departure, questionId))
+                        .toList());
     }
 
     private boolean applyRows() {
         boolean hasAnswer = false;
         for (Map.Entry<LoadedDeparture, Question> entry : identityQuestions.entrySet()) {
+            Set<Train> candidates = listCandidates(entry.getKey());
             for (AssignedNames.Answer answer : rows.listAnswers(entry.getValue().questionId())) {
                 hasAnswer = true;
-                applyAnswer(entry.getKey(), answer);
+                applyRow(entry.getKey(), answer, candidates);
             }
         }
-        identityQuestions.forEach((departure, question) -> {
-            if (!rows.listAnswers(question.questionId()).isEmpty()) {
-                answeredDepartures.put(departure, questions);
-            }
-        });
         return hasAnswer;
     }
 
-    private void applyAnswer(LoadedDeparture departure, AssignedNames.Answer answer) {
-        Set<Train> selected = listCandidates(departure);
-        selected.removeIf(train -> !answer.selectsTrain(train));
+    private void applyRow(LoadedDeparture departure, AssignedNames.Answer answer, Set<Train> candidates) {
+        List<Train> selected = candidates.stream().filter(answer::selectsTrain).toList();
         if (selected.isEmpty() || (answer.status() == null && selected.size() > 1)) {
             throw answer.location()
                     .createError(
                             "trip_id, date and start_time select %d of the question's candidates; to name any other trip, omit question_id"
                                     .formatted(selected.size()));
         }
+        LoadedDeparture other = answeredMatches.get(selected.getFirst());
+        if (answer.status() == null && other != null && !other.equals(departure)) {
+            throw answer.location()
+                    .createError(
+                            "trip_id",
+                            answer.tripId(),
+                            "is departure=%s by another answer in --train-names; if it joins both departures, answer `ignore`"
+                                    .formatted(other.getId()));
+        }
+        applyAnswer(departure, answer.status(), selected, !answer.tripId().isEmpty());
+    }
+
+    /** To ignore one trip says nothing about the other candidates, so they raise a new question. */
+    private void applyAnswer(
+            LoadedDeparture departure, AssignedNames.@Nullable Status status, List<Train> trains, boolean namesTrip) {
         answeredMatches.remove(questions.findTrain(departure), departure);
-        if (answer.status() == AssignedNames.Status.IGNORE) {
-            selected.forEach(train -> ignoreTrain(departure, train));
-            for (Matching.Match match : matching.matches()) {
-                if (match.loaded() != null && selected.contains(match.train())) {
-                    ignoreTrain(match.loaded(), match.train());
-                }
-            }
-        } else if (answer.status() == null) {
-            Train train = selected.iterator().next();
-            LoadedDeparture other = answeredMatches.get(train);
-            if (other != null) {
-                throw answer.location()
-                        .createError(
-                                "trip_id",
-                                train.getTripId(),
-                                "is departure=%s by another answer in --train-names; if it joins both departures, answer `ignore`"
-                                        .formatted(other.getId()));
-            }
-            assignTrain(departure, train);
+        if (status == AssignedNames.Status.IGNORE) {
+            trains.forEach(train -> ignoreTrain(departure, train));
+        } else if (status == null && departure.isRetired() && !scope.overwritesManual()) {
+            // A retired departure cannot record its new train, so the feed record does.
+            ignoreTrain(departure, trains.getFirst());
+        } else if (status == null) {
+            answeredMatches.put(trains.getFirst(), departure);
+        }
+        if (status == AssignedNames.Status.IGNORE && namesTrip) {
+            answeredDepartures.remove(departure);
+        } else {
+            answeredDepartures.put(departure, questions);
         }
     }
 
@@ -273,24 +350,17 @@ public final class Resolution {
         if (openQuestions.isEmpty() || !acceptedPlans.contains(Question.computePlanHash(openQuestions))) {
             return false;
         }
+        openQuestions.forEach(question -> acceptedProposals.add(question.proposal()));
         overlaps.forEach(overlap -> coupledPairs.add(overlap.hash()));
         for (LoadedDeparture departure : identityQuestions.keySet()) {
-            Train train = questions.findTrain(departure);
-            if (train != null) {
-                assignTrain(departure, train);
-            }
-            answeredDepartures.put(departure, questions);
+            Proposal proposal = requireNonNull(proposals.get(departure));
+            applyAnswer(
+                    departure,
+                    proposal.status(),
+                    Stream.ofNullable(proposal.train()).toList(),
+                    true);
         }
         return true;
-    }
-
-    /** A retired departure cannot record its new train, so the feed record does. */
-    private void assignTrain(LoadedDeparture departure, Train train) {
-        if (departure.isRetired() && !scope.overwritesManual()) {
-            ignoreTrain(departure, train);
-        } else {
-            answeredMatches.put(train, departure);
-        }
     }
 
     private void ignoreTrain(LoadedDeparture departure, Train train) {

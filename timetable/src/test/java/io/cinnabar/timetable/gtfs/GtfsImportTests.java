@@ -215,6 +215,14 @@ class GtfsImportTests {
     }
 
     @Test
+    void namesASpreadsheetAsTheCauseOfAStopIdWithDecimals() {
+        assertError(
+                feed.put("stops.txt", "stop_id,stop_name\n119.0,Alpha\nb,Beta")
+                        .putStopTimes("t1,8:00:00,8:00:00,119,1", "t1,9:00:00,9:00:00,b,2"),
+                "stop_id='119' is not in stops.txt, which spells it '119.0'; a spreadsheet may have changed");
+    }
+
+    @Test
     void refusesWhatWouldSellACancelledTrain() {
         assertError(new FeedBuilder().put("calendar_dates.txt", ""), "calendar_dates.txt is empty");
         for (String serviceId : List.of("7a", "499.0", "0499")) {

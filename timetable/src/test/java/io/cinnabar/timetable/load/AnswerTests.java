@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.match.Question;
+import java.time.Duration;
+import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -54,7 +57,12 @@ class AnswerTests extends ImportTestBase {
         harness.setDecisions(mergingRows, ",100,,cancelled,");
         List<String> rows = listRows(assertRefused(CLOSE_WITHDRAWN, Difference.Kind.AMBIGUOUS, trips));
 
-        harness.setDecisions(mergingRows, rows.get(hasReturned ? 1 : 0));
+        harness.setDecisions(
+                mergingRows,
+                rows.stream()
+                        .filter(row -> row.startsWith(",") != hasReturned)
+                        .findFirst()
+                        .orElseThrow());
         assertThat(load(trips).createdCount()).isEqualTo(hasReturned ? 0 : 1);
 
         harness.setDecisions(mergingRows);
@@ -89,6 +97,101 @@ class AnswerTests extends ImportTestBase {
         assertRepeatSendsNothing(CLOSE_WITHDRAWN, trip);
         assertOnSale("412 AB 08:00", "413 BC 09:00");
         assertRefused(CLOSE_WITHDRAWN, Difference.Kind.AMBIGUOUS, "v 412 A=8:05 B=9:05 C=10:05");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 102, 200, 202", "-, -, -, -"})
+    void proposesTheNearestTrainsForDeparturesThatChangeTheirKeysAndTimes(
+            String firstNumber, String secondNumber, String newFirstNumber, String newSecondNumber) {
+        load("t %s A=8:00 B=9:00".formatted(firstNumber), "u %s A=8:20 B=9:20".formatted(secondNumber));
+        harness.listDepartures().forEach(summary -> harness.buy(summary.id(), 0, 1, 0));
+        TimetableLoader.Report report = loadAfterAccepting(
+                CLOSE_WITHDRAWN,
+                "q %s A=8:24 B=9:24".formatted(newSecondNumber),
+                "p %s A=8:03 B=9:03".formatted(newFirstNumber));
+
+        assertThat(report.createdCount()).isZero();
+        assertOnSale(
+                "%s AB 08:03".formatted(firstNumber.replace("-", "t")),
+                "%s AB 08:24".formatted(secondNumber.replace("-", "u")));
+    }
+
+    @Test
+    void proposesToIgnoreAJoinOfTwoBookedDeparturesAndKeepsThemUntilItHasArrived() {
+        harness.retireAfter = Duration.ofMinutes(10);
+        load("t 412 A=8:00 B=9:00", "u 413 B=9:00 C=10:00");
+        sell("412", "A", "B");
+        sell("413", "B", "C");
+        loadAfterAccepting(CLOSE_WITHDRAWN, "v 412 A=8:25 B=9:25 C=10:25");
+
+        assertOnSale("412 AB 08:00", "413 BC 09:00");
+        assertThat(harness.listDepartures())
+                .allSatisfy(summary -> assertThat(
+                                harness.getDefinition(summary.id()).retireTime())
+                        .hasToString("2030-03-04T10:35:00Z"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8:00 B=9:00, 08:00", "10:00 B=11:00, 10:00"})
+    void keepsItsTrainAfterAnAnswerIgnoresAnotherTrip(String times, String expectedTime) {
+        String[] trips = {"t 412 A=" + times, "u 200 B=12:00 C=13:00"};
+        load("t 412 A=8:00 B=9:00 C=10:00");
+        sell("412", "A", "B");
+        String questionId = harness.compare(DEFAULTS, trips)
+                .getReport()
+                .questions()
+                .getFirst()
+                .questionId();
+        harness.setDecisions("u,412,,ignore,," + questionId);
+        loadAfterAccepting(DEFAULTS, trips);
+        harness.setDecisions();
+
+        assertRepeatSendsNothing(DEFAULTS, trips);
+        assertOnSale("412 AB " + expectedTime);
+        assertSold("412", "A", "B");
+    }
+
+    @Test
+    void statesEachProposalThatCanSellASeatTwice() {
+        String[] trips = {"p 50 A=15:00 B=16:00", "q 60 A=15:00 B=16:00"};
+        load("t 100 A=8:00 B=9:00");
+        sell("100", "A", "B");
+        List<String> proposals = harness.compare(CLOSE_WITHDRAWN, trips).getReport().questions().stream()
+                .map(Question::proposal)
+                .toList();
+
+        assertThat(proposals)
+                .containsExactly(
+                        "100@2030-03-04 is none of its candidates; if it is one, its seats are sold twice",
+                        "50 and 60 have their own coaches on every date; if they are one train, its seats are sold twice");
+        assertThat(loadAfterAccepting(CLOSE_WITHDRAWN, trips).acceptedProposals())
+                .isEqualTo(proposals);
+    }
+
+    @Test
+    void acceptsAPostponedTrainWhoseMergedTripsHaveTwoServiceDates() {
+        String[] trips = {"t 100 A=23:00 B=24:30 C=25:00", "u 200 B=0:30 C=1:00 D=1:30"};
+        selectMergedNight(0);
+        load(trips);
+        sell("100", "B", "D");
+        selectMergedNight(1);
+        harness.trainNames += "\n"
+                + listRows(assertRefused(CLOSE_WITHDRAWN, Difference.Kind.AMBIGUOUS, trips))
+                        .get(1);
+        load(CLOSE_WITHDRAWN, trips);
+        assertRepeatSendsNothing(CLOSE_WITHDRAWN, trips);
+        assertOnSale("100 ABCD 23:00");
+        assertSold("100", "C", "D");
+    }
+
+    /** Rows merge the trip {@code t} of {@code dayOffset} days after {@code DATE} with {@code u} of the next date. */
+    private void selectMergedNight(int dayOffset) {
+        LocalDate date = DATE.plusDays(dayOffset);
+        harness.dates = new DateRange(DATE, DATE.plusDays(3));
+        harness.serviceDates = new DateRange(date, date);
+        harness.secondServiceTripId = "u";
+        harness.calendarDateRows = "n,%s,1\nunused,%s,1".formatted(date.plusDays(1), DATE);
+        harness.setDecisions("t,100,,,", "u,100@%s,%s,,".formatted(date, date.plusDays(1)));
     }
 
     @Test

@@ -98,7 +98,7 @@ class ContradictoryEvidenceTests extends ImportTestBase {
         String[] trips = createTrips("b/-/08:05");
         assertRefused(createFeedOptions("south"), Kind.AMBIGUOUS, trips);
         harness.trainNames = "trip_id,train\nb,other";
-        loadAfterAccepting(createFeedOptions("south"), trips);
+        loadAsOtherTrains(createFeedOptions("south"), trips);
         harness.setDecisions(",*,,separate,");
         sell("a", "A", "C");
         load(createFeedOptions("south"), createTrips("b/-/08:06"));

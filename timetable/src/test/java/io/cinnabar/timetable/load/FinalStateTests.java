@@ -36,7 +36,7 @@ class FinalStateTests extends ImportTestBase {
         harness.importTrips(new LoadOptions("", Policy.APPLY_FEED, Policy.STOP, true), section, "x 7 E=8:00 F=9:00");
         assertOnSale("412 ABCD 08:00", "7 EF 08:00");
         harness.trainNames = "trip_id,train\nu,other";
-        assertThat(loadAfterAccepting(CLOSE_WITHDRAWN, section).createdCount()).isOne();
+        assertThat(loadAsOtherTrains(CLOSE_WITHDRAWN, section).createdCount()).isOne();
     }
 
     @Test

@@ -88,6 +88,23 @@ abstract class ImportTestBase {
         return report;
     }
 
+    /** Expects a question, answers each with "none of these" or {@code coupled}, and loads the trips. */
+    TimetableLoader.Report loadAsOtherTrains(LoadOptions options, String... trips) {
+        String rows = harness.trainNames;
+        List<String> answers = assertRefused(options, Difference.Kind.AMBIGUOUS, trips)
+                .lines()
+                .flatMap(line -> listRows(line).stream()
+                        .filter(row -> row.startsWith(","))
+                        .limit(1))
+                .toList();
+        harness.setDecisions(
+                Stream.concat(rows.lines().skip(1), answers.stream()).toArray(String[]::new));
+        TimetableLoader.Report report = load(options, trips);
+        harness.trainNames = rows;
+        assertRepeatSendsNothing(options, trips);
+        return report;
+    }
+
     void assertRepeatSendsNothing(LoadOptions options, String... trips) {
         ImportFence fence = harness.execute(new Query.GetImportFence()).getValue();
         TimetableLoader loader = harness.importTrips(options, trips);

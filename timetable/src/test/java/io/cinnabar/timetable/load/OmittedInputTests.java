@@ -64,6 +64,52 @@ class OmittedInputTests extends ImportTestBase {
                 .contains(",coupled,");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "'', p 100, q 200 B=8:32 C=9:02",
+        "'', p 100, q 200 B=8:40 C=9:10",
+        "2030-03-04, t 100, u 200 B=8:40 C=9:10",
+        "2030-03-04, t 110, u 210 B=8:40 C=9:10",
+        "2030-03-04, p 100, u 210 B=8:31 C=9:01"
+    })
+    void asksAboutUnmergedTripsWhoseKeysOrTripIdsRowsHaveMerged(String rowDate, String firstTrip, String secondTrip) {
+        harness.setDecisions("t,100," + rowDate, "u,100," + rowDate);
+        load(LISTINGS);
+        selectEdition(6);
+        load(LISTINGS[0], "u 200 B=8:30");
+        selectEdition(8);
+        // A row's trip must be in the feed. With one stop it does not run.
+        String[] trips = {
+            firstTrip + " A=8:00 B=8:30 C=9:00",
+            secondTrip + " D=9:30",
+            (firstTrip.startsWith("t") ? "x" : "t") + " 100 A=8:00",
+            (secondTrip.startsWith("u") ? "y" : "u") + " 200 B=8:30"
+        };
+        assertThat(assertRefused(DEFAULTS, Difference.Kind.AMBIGUOUS, trips)).contains(",coupled,");
+        assertThat(loadAfterAccepting(DEFAULTS, trips).createdCount()).isEqualTo(2);
+    }
+
+    @Test
+    void asksAboutAThirdTripThatRowsNoLongerMerge() {
+        String[] trips = {LISTINGS[0], LISTINGS[1], "v 300 B=8:31 C=9:01 D=9:31 E=10:00"};
+        harness.setDecisions("t,100", "u,100", "v,100," + ImportHarness.DATE);
+        load(trips);
+        selectEdition(8);
+        assertThat(assertRefused(DEFAULTS, Difference.Kind.AMBIGUOUS, trips)).contains("'v'", ",coupled,");
+        harness.setDecisions("t,100", "u,100", "v,300");
+        load(trips);
+        assertOnSale("100 ABCDE 08:00", "100 ABCD 08:00", "300 BCDE 08:31");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n 300 A=8:10 B=8:40", "w 100 A=10:00 B=10:30", "x 200 B=14:30 C=15:00"})
+    void asksNothingAboutOtherTrainsBesideAMergedOne(String otherTrip) {
+        harness.setDecisions("t,100", "u,100");
+        load(LISTINGS);
+        selectEdition(7);
+        assertThat(load(LISTINGS[0], LISTINGS[1], otherTrip).createdCount()).isEqualTo(2);
+    }
+
     @Test
     void findsAnOmittedFeedName() {
         load(NAMED_FEED, LISTINGS[0]);

@@ -4,28 +4,34 @@ import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
 import static io.cinnabar.timetable.load.ImportHarness.DATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.gtfs.DateRange;
+import io.cinnabar.timetable.load.LoadOptions.Policy;
 import io.cinnabar.timetable.load.RandomEditions.PhysicalTrain;
 import io.cinnabar.timetable.match.Question;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -44,13 +50,21 @@ class RandomEditionTests extends ImportTestBase {
 
     private record SoldSeat(Leg leg, int seatIndex) {}
 
+    private static final AtomicInteger JOIN_COUNT = new AtomicInteger();
+
     private final Set<SoldSeat> soldSeats = new HashSet<>();
     private final Map<DepartureId, Leg> firstLegsOfBookedDepartures = new HashMap<>();
-    private final Map<DepartureId, Leg> firstLegsOfDepartures = new HashMap<>();
+    private final Map<DepartureId, List<Leg>> legsOfBookedDepartures = new LinkedHashMap<>();
+    private LoadOptions options = CLOSE_WITHDRAWN;
     private RandomEditions editions;
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("cinnabar.editionSeeds", 40));
+    }
+
+    @AfterAll
+    static void requireJoinsOfBookedDepartures() {
+        assertThat(JOIN_COUNT).hasPositiveValue();
     }
 
     @ParameterizedTest
@@ -62,10 +76,14 @@ class RandomEditionTests extends ImportTestBase {
         for (int edition = 0; edition < EDITION_COUNT; edition++) {
             String[] trips = editions.createEdition();
             importAndResolve(trips);
+            if (updateJoinedDepartures()) {
+                // The operator's changes only follow the feed, so a later edition may replace them.
+                options = new LoadOptions("", Policy.APPLY_FEED, Policy.APPLY_FEED, false);
+            }
             checkDeparturesOnSale();
             // No answer is needed again.
             harness.trainNames = harness.trainNames.replaceAll(".*,q\\p{XDigit}{16}", "");
-            assertRepeatSendsNothing(CLOSE_WITHDRAWN, trips);
+            assertRepeatSendsNothing(options, trips);
             sellSeats(random);
         }
         assertThat(soldSeats).isNotEmpty();
@@ -79,11 +97,11 @@ class RandomEditionTests extends ImportTestBase {
             int rowCount = rows.size();
             TimetableLoader loader;
             try {
-                loader = harness.importTrips(CLOSE_WITHDRAWN, trips);
+                loader = harness.importTrips(options, trips);
             } catch (InputException e) {
                 TRIP_ID.matcher(e.getMessage())
                         .results()
-                        .forEach(result -> rows.addAll(listNamingRows(editions.trainsByTripId.get(result.group(1)))));
+                        .forEach(result -> rows.addAll(listNamingRows(result.group(1))));
                 assertThat(rows).as("new answers to %s", e.getMessage()).hasSizeGreaterThan(rowCount);
                 continue;
             }
@@ -98,71 +116,124 @@ class RandomEditionTests extends ImportTestBase {
         }
     }
 
-    /** An import does not join consecutive trips, so the operator gives them the name of the train's departure. */
+    /** An import does not join consecutive trips, so rows merge those of a booked departure. Other splits stay split. */
     private List<String> listMergingRows() {
-        return editions.trains.stream()
-                .filter(train -> train.isSplit)
-                .flatMap(train -> listNamingRows(train).stream())
-                .toList();
-    }
-
-    private List<String> listNamingRows(PhysicalTrain train) {
         List<String> rows = new ArrayList<>();
-        editions.trainsByTripId.forEach((tripId, other) -> {
-            for (int day = -2; other == train && day <= DAY_COUNT; day++) {
-                rows.add(formatNamingRow(tripId, train, day));
+        legsOfBookedDepartures.forEach((id, legs) -> {
+            Leg leg = legs.getFirst();
+            if (leg.train().isSplit && listTripIds(legs).size() > 1) {
+                listTripIds(legs).forEach(tripId -> rows.add(formatNamingRow(tripId, leg.day())));
             }
         });
         return rows;
     }
 
-    private String chooseAnswer(Question question) {
-        DepartureId id = new DepartureId(question.train(), question.date());
-        Leg leg = firstLegsOfDepartures.get(id);
-        return question.answers().stream()
-                .filter(row -> {
-                    String[] cells = row.split(",", -1);
-                    return editions.trainsByTripId.get(cells[0]) == leg.train()
-                            && cells[2].equals(
-                                    getServiceDate(leg.train(), leg.day()).toString());
-                })
-                .findFirst()
-                .orElseGet(() -> {
-                    if (leg.train().isRunning) {
-                        // A row without a question_id names a train that is not printed.
-                        return editions.trainsByTripId.entrySet().stream()
-                                .filter(entry -> entry.getValue() == leg.train())
-                                .map(entry -> formatNamingRow(entry.getKey(), leg.train(), leg.day()))
-                                .collect(Collectors.joining("\n"));
-                    }
-                    return question.answers().stream()
-                            .filter(row -> row.startsWith(","))
-                            .findFirst()
-                            .orElseThrow();
-                });
+    private List<String> listNamingRows(String tripId) {
+        return IntStream.rangeClosed(-2, DAY_COUNT)
+                .mapToObj(day -> formatNamingRow(tripId, day))
+                .toList();
     }
 
-    private String formatNamingRow(String tripId, PhysicalTrain train, int day) {
-        String name = Stream.of(firstLegsOfBookedDepartures, firstLegsOfDepartures)
-                .flatMap(legs -> legs.entrySet().stream())
-                .filter(entry ->
-                        entry.getValue().train() == train && entry.getValue().day() == day)
+    private String chooseAnswer(Question question) {
+        List<Leg> legs = legsOfBookedDepartures.get(new DepartureId(question.train(), question.date()));
+        Leg leg = legs.getFirst();
+        List<String> tripIds = listTripIds(legs);
+        String date = getServiceDate(leg.train(), leg.day()).toString();
+        for (String row : question.answers()) {
+            String[] cells = row.split(",", -1);
+            if (tripIds.contains(cells[0]) && cells[2].equals(date)) {
+                cells[3] = isJoined(leg) ? "ignore" : "";
+                return String.join(",", cells);
+            }
+        }
+        // A row without a question_id names a train that is not printed.
+        return tripIds.isEmpty() || isJoined(leg)
+                ? question.answers().stream()
+                        .filter(row -> row.startsWith(","))
+                        .findFirst()
+                        .orElseThrow()
+                : tripIds.stream()
+                        .map(tripId -> formatNamingRow(tripId, leg.day()))
+                        .collect(Collectors.joining("\n"));
+    }
+
+    /** Returns the trips of the current edition that have one of {@code legs}. */
+    private List<String> listTripIds(List<Leg> legs) {
+        return editions.trainsByTripId.keySet().stream()
+                .filter(tripId -> {
+                    int[] section = editions.sectionsByTripId.get(tripId);
+                    return legs.stream()
+                            .anyMatch(leg -> leg.train() == editions.trainsByTripId.get(tripId)
+                                    && (!leg.train().isSplit
+                                            || (section[0] <= leg.index() && leg.index() < section[1])));
+                })
+                .toList();
+    }
+
+    /** Returns whether the feed has one train where the cluster has two booked departures. */
+    private boolean isJoined(Leg leg) {
+        return leg.train().isRunning
+                && !leg.train().isSplit
+                && firstLegsOfBookedDepartures.values().stream()
+                                .filter(other -> other.train() == leg.train() && other.day() == leg.day())
+                                .count()
+                        > 1;
+    }
+
+    private String formatNamingRow(String tripId, int day) {
+        PhysicalTrain train = editions.trainsByTripId.get(tripId);
+        int firstStop = train.isSplit ? editions.sectionsByTripId.get(tripId)[0] : 0;
+        String name = legsOfBookedDepartures.entrySet().stream()
+                .filter(entry -> entry.getValue().getFirst().day() == day
+                        && listTripIds(entry.getValue()).contains(tripId))
                 .map(entry -> entry.getKey().toString())
                 .findFirst()
-                .orElse("train%d-day%d".formatted(train.index, day));
+                .orElse("train%d-day%d-stop%d".formatted(train.index, day, firstStop));
         return "%s,%s,%s".formatted(tripId, name, getServiceDate(train, day));
+    }
+
+    /** Retimes and reopens the departures that {@code ignore} keeps, and returns whether there are any. */
+    private boolean updateJoinedDepartures() {
+        boolean hasJoin = false;
+        for (Map.Entry<DepartureId, List<Leg>> entry : legsOfBookedDepartures.entrySet()) {
+            Leg first = entry.getValue().getFirst();
+            if (!isJoined(first)) {
+                continue;
+            }
+            hasJoin = true;
+            JOIN_COUNT.incrementAndGet();
+            DepartureDefinition definition = harness.getDefinition(entry.getKey());
+            assertThat(definition.stops())
+                    .as("stops of joined departure %s", entry.getKey())
+                    .hasSize(entry.getValue().size() + 1);
+            List<Stop> stops = new ArrayList<>();
+            for (Stop stop : definition.stops()) {
+                Instant time = DATE.plusDays(first.day())
+                        .atStartOfDay()
+                        .plusMinutes(first.train().startMinute
+                                + (long) (first.index() + stops.size()) * RandomEditions.LEG_MINUTES)
+                        .toInstant(ZoneOffset.UTC);
+                stops.add(new Stop(stop.code(), stop.name(), time, time, stop.pickupAllowed(), stop.dropOffAllowed()));
+            }
+            harness.execute(new Command.LoadDeparture(
+                            new DepartureDefinition(entry.getKey(), stops, definition.coaches())))
+                    .getValue();
+            if (harness.dates.contains(getServiceDate(first.train(), first.day()))) {
+                harness.execute(new Command.SetSalesOpen(entry.getKey(), true)).getValue();
+            }
+        }
+        return hasJoin;
     }
 
     private void checkDeparturesOnSale() {
         List<Leg> legsOnSale = new ArrayList<>();
-        firstLegsOfDepartures.keySet().retainAll(firstLegsOfBookedDepartures.keySet());
         for (DepartureSummary summary : harness.listDepartures()) {
             if (summary.salesOpen()) {
                 List<Leg> legs = listLegs(summary.id());
                 Leg booked = firstLegsOfBookedDepartures.getOrDefault(summary.id(), legs.getFirst());
                 assertThat(legs).as("legs of booked departure %s", summary.id()).contains(booked);
                 legsOnSale.addAll(legs);
-                firstLegsOfDepartures.put(summary.id(), legs.getFirst());
+                legsOfBookedDepartures.replace(summary.id(), legs);
             }
         }
         assertThat(legsOnSale).doesNotHaveDuplicates().allMatch(leg -> leg.train().isRunning);
@@ -198,6 +269,7 @@ class RandomEditionTests extends ImportTestBase {
             if (isFree) {
                 soldSeats.addAll(seats);
                 firstLegsOfBookedDepartures.putIfAbsent(summary.id(), legs.get(from));
+                legsOfBookedDepartures.put(summary.id(), legs);
             }
         }
     }

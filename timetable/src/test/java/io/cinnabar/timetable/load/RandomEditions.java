@@ -2,6 +2,7 @@ package io.cinnabar.timetable.load;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ final class RandomEditions {
     final List<PhysicalTrain> trains = new ArrayList<>();
     /** The trips of the current edition. */
     final Map<String, PhysicalTrain> trainsByTripId = new LinkedHashMap<>();
+
+    /** The index of each trip's first and last stop. */
+    final Map<String, int[]> sectionsByTripId = new HashMap<>();
 
     private final Random random;
     private int editionCount;
@@ -75,6 +79,7 @@ final class RandomEditions {
                 for (int[] section : sections) {
                     String tripId = "%s-%d-%d%d".formatted(tripIdPrefix, train.index, section[0], section[1]);
                     trainsByTripId.put(tripId, train);
+                    sectionsByTripId.put(tripId, section);
                     trips.add(formatTrip(tripId, train, section));
                 }
             }

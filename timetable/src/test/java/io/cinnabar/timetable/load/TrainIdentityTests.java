@@ -115,7 +115,7 @@ class TrainIdentityTests extends ImportTestBase {
                 .contains("7-2310: ")
                 .doesNotContain("412");
         harness.trainNames = "trip_id,train\nt3,7-0010\nu3,7-0040";
-        loadAfterAccepting(DEFAULTS, trips);
+        loadAsOtherTrains(DEFAULTS, trips);
         assertOnSale("412 AB 00:05", "7-2310 CD 23:10", "7-2340 CD 23:40", "7-0010 CD 00:10", "7-0040 CD 00:40");
         assertSold("412", "A", "B");
     }
