@@ -62,7 +62,8 @@ public final class ClientThreads implements AutoCloseable {
         return tlsContexts.computeIfAbsent(certificateAuthority, ClientThreads::createTlsContext);
     }
 
-    private static SslContext createTlsContext(Path certificateAuthority) {
+    /** Returns a context that trusts only the replicas of the cluster with this CA certificate. */
+    public static SslContext createTlsContext(Path certificateAuthority) {
         try {
             // Netty's PEM reader refuses the trailing spaces that a copy from a terminal adds.
             String pem = SettingsFiles.readText(certificateAuthority)

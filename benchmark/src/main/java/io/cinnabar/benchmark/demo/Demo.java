@@ -4,6 +4,7 @@ import io.cinnabar.benchmark.report.Report;
 import io.cinnabar.benchmark.scenario.Benchmark;
 import io.cinnabar.benchmark.scenario.BenchmarkRun;
 import io.cinnabar.benchmark.scenario.BenchmarkSettings;
+import io.cinnabar.benchmark.scenario.ClientInterface;
 import io.cinnabar.benchmark.scenario.Rejoin;
 import io.cinnabar.benchmark.scenario.RejoinSettings;
 import io.cinnabar.benchmark.scenario.Scenario;
@@ -68,6 +69,7 @@ public final class Demo {
         LocalClusterOptions cluster = LocalClusterOptions.ofReplicaCount(REPLICA_COUNT);
         return new BenchmarkSettings(
                 new SystemSettings(CinnabarProvider.NAME, cluster, size.workerCount(), null, true),
+                ClientInterface.JAVA,
                 WorkloadSettings.createStandard(SEED),
                 timetable,
                 size.stateBytes(),

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 
 /** The course of every run: preload, warm up, measure, verify, report. */
@@ -121,6 +122,7 @@ public final class Benchmark {
         return new Report()
                 .putValue("scenario", scenario.getName())
                 .putValue("system", settings.system().name())
+                .putValue("interface", settings.clientInterface().name().toLowerCase(Locale.ROOT))
                 .put("seed", settings.workload().seed())
                 .put("replicas", replicaCount)
                 .put("connections", Math.max(settings.connectionCount(), settings.threadCount() * replicaCount))

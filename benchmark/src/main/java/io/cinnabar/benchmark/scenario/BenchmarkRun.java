@@ -40,6 +40,7 @@ public final class BenchmarkRun implements AutoCloseable {
     private final Timeline timeline = new Timeline();
     private final Series series = new Series(timeline);
     private final List<RedirectableSession> sessions = new ArrayList<>();
+    private final LoadSessionFactory sessionFactory;
     private final LoadGenerator generator;
     private double commandRate;
     private long loadStartNanos;
@@ -58,11 +59,10 @@ public final class BenchmarkRun implements AutoCloseable {
         int threadCount = isPinned ? system.getReplicaCount() : settings.threadCount();
         workload = new Workload(settings.timetable(), settings.workload(), threadCount);
         new ClusterObserver(system).waitUntilAllServe();
+        sessionFactory = new LoadSessionFactory(settings, system, threadCount);
         generator = new LoadGenerator(workload, timeline, index -> {
             sessions.add(new RedirectableSession(
-                    isPinned
-                            ? system.openReplicaSession(index + 1)
-                            : system.openSession(Math.ceilDiv(settings.connectionCount(), threadCount))));
+                    isPinned ? sessionFactory.openReplicaSession(index + 1) : sessionFactory.openSession()));
             return sessions.getLast();
         });
         observer = new ClusterObserver(system, generator::requireNoFailure);
@@ -170,7 +170,8 @@ public final class BenchmarkRun implements AutoCloseable {
     /** From now on each generator thread sends to only one of {@code replicaIds}, which they take in turn. */
     void redirectLoad(List<Integer> replicaIds) {
         for (int index = 0; index < sessions.size(); index++) {
-            sessions.get(index).redirect(system.openRestrictedSession(replicaIds.get(index % replicaIds.size())));
+            sessions.get(index)
+                    .redirect(sessionFactory.openRestrictedSession(replicaIds.get(index % replicaIds.size())));
         }
     }
 

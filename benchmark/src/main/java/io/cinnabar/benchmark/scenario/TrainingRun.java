@@ -144,6 +144,7 @@ public final class TrainingRun implements AutoCloseable {
                         1,
                         cluster.getClientPropertiesFile(),
                         true),
+                ClientInterface.JAVA,
                 workload,
                 GeneratedTimetable.generate("TRAINING", TRAIN_COUNT / sizeDivisor, workload),
                 STATE_BYTES / sizeDivisor,

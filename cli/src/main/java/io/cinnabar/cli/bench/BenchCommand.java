@@ -40,6 +40,7 @@ import picocli.CommandLine.Spec;
             OperationsCommand.class,
             SearchCommand.Overloaded.class,
             BenchCommand.Soak.class,
+            RetentionCommand.class,
             KillAtVotingCommand.class,
             BenchCommand.Merge.class
         })

@@ -2,6 +2,7 @@ package io.cinnabar.cli.bench;
 
 import io.cinnabar.benchmark.scenario.Benchmark;
 import io.cinnabar.benchmark.scenario.BenchmarkSettings;
+import io.cinnabar.benchmark.scenario.ClientInterface;
 import io.cinnabar.benchmark.scenario.Scenario;
 import io.cinnabar.benchmark.system.CinnabarProvider;
 import io.cinnabar.benchmark.system.SystemSettings;
@@ -33,6 +34,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
 
     @Option(names = "--system", description = "cinnabar, or a peer on the class path: jraft or aeron.")
     String systemName = CinnabarProvider.NAME;
+
+    @Option(names = "--interface", description = "What carries the load: java, or http, which implies --tls.")
+    ClientInterface clientInterface = ClientInterface.JAVA;
 
     @Option(names = "--replicas", description = "Replica processes: 3, 5 or 7.")
     int replicaCount = 5;
@@ -73,7 +77,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
     @Option(
             names = "--connections",
             converter = Quantities.Count.class,
-            description = "This generator's connections; 0 for one to each replica from each thread.")
+            description =
+                    "This generator's connections; 0 for one to each replica from each thread, or 4000 over HTTP.")
     long connectionCount;
 
     @Option(names = "--no-batching", description = "Send one command in each request.")
@@ -132,7 +137,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
     private BenchmarkSettings createSettings(Scenario scenario) {
         LocalClusterOptions cluster = LocalClusterOptions.ofReplicaCount(replicaCount)
                 .withDirectory(directory)
-                .withTls(isTlsEnabled)
+                .withTls(isTlsEnabled || clientInterface == ClientInterface.HTTP)
                 .withBasePort(basePort)
                 .withDiskBytes(diskBytes)
                 .withPeerProxies(scenario.needsPeerProxies())
@@ -140,6 +145,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
         WorkloadSettings settings = workload.createSettings(getDefaultHotTrainShare(), shardIndex, shardCount);
         return new BenchmarkSettings(
                 new SystemSettings(systemName, cluster, workerCount, clientPropertiesFile, !isBatchingDisabled),
+                clientInterface,
                 settings,
                 workload.createTimetable(settings),
                 workload.stateBytes,

@@ -49,6 +49,15 @@ class LinkBenchmarksIT {
     }
 
     @Test
+    void httpCarriesTheCommandsAndReadsWhileAReplicaIsDown() throws Exception {
+        JsonNode report = runBenchmark("burst --repeat=1 --interface=http --connections=60");
+
+        assertThat(report.get("interface").asString()).isEqualTo("http");
+        assertThat(report.get("cancellation_share").asDouble()).isPositive();
+        assertThat(report.get("reads_per_second").asLong()).isPositive();
+    }
+
+    @Test
     void runningClusterReportsItsResidentMemory() throws Exception {
         Path clusterDirectory = directory.resolve("cluster");
         ClusterFormatter.format(clusterDirectory, EmbeddedCluster.findFreeAddresses(3), false);
