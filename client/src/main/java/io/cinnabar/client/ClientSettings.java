@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId the only cluster to talk to; if null, that of the first replica to answer
  * @param certificateAuthority the cluster's CA certificate in PEM; if null, connections do not use TLS
  * @param token needs {@code certificateAuthority}, so that it never travels in clear text
+ * @param site the client's own; requests go to the replicas of that site while one of them can take them
  * @param discoverMembers whether to also connect to the replicas that {@code addresses} omits
  * @param requestTimeout how long a request is retried, and for how long a command can take effect
  * @param minAttemptTimeout the least time that a replica gets to answer before another one is tried
@@ -30,6 +31,7 @@ public record ClientSettings(
         @Nullable UUID clusterId,
         @Nullable Path certificateAuthority,
         @Nullable String token,
+        @Nullable String site,
         boolean discoverMembers,
         Duration requestTimeout,
         Duration minAttemptTimeout,
@@ -89,6 +91,7 @@ public record ClientSettings(
                     case "certificate-authority" ->
                         builder.certificateAuthority(
                                 parseValue(key, value, "the path of a file", path -> resolveCertificate(file, path)));
+                    case "site" -> builder.site(value);
                     case "token" -> builder.token(value);
                     case "request-timeout-millis" ->
                         builder.requestTimeout(
@@ -133,6 +136,7 @@ public record ClientSettings(
                 .clusterId(clusterId)
                 .certificateAuthority(certificateAuthority)
                 .token(token)
+                .site(site)
                 .discoverMembers(discoverMembers)
                 .requestTimeout(requestTimeout)
                 .minAttemptTimeout(minAttemptTimeout)
@@ -160,6 +164,7 @@ public record ClientSettings(
         private @Nullable UUID clusterId;
         private @Nullable Path certificateAuthority;
         private @Nullable String token;
+        private @Nullable String site;
         private boolean discoverMembers = true;
         private Duration requestTimeout = Duration.ofSeconds(10);
         private Duration minAttemptTimeout = Duration.ofMillis(300);
@@ -186,6 +191,11 @@ public record ClientSettings(
 
         public Builder token(@Nullable String value) {
             token = value;
+            return this;
+        }
+
+        public Builder site(@Nullable String value) {
+            site = value;
             return this;
         }
 
@@ -225,6 +235,7 @@ public record ClientSettings(
                     clusterId,
                     certificateAuthority,
                     token,
+                    site,
                     discoverMembers,
                     requestTimeout,
                     minAttemptTimeout,

@@ -54,6 +54,10 @@ final class Endpoint {
     final int index;
     final String address;
     int replicaId = UNKNOWN_REPLICA;
+
+    /** Whether its replica is in the site of the client. */
+    boolean isLocal;
+
     State state = State.DISCONNECTED;
     long stateEndNanos;
     int consecutiveFailureCount;

@@ -62,6 +62,7 @@ final class Membership {
         recordMembers(welcome.members());
         clusterId = welcome.clusterId();
         endpoint.replicaId = welcome.replicaId();
+        endpoint.isLocal = !welcome.site().isEmpty() && welcome.site().equals(settings.site());
     }
 
     /** Keeps the earlier endpoints, because a replica that has just restarted may report an outdated address. */

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Picks the replica for a batch: normally the leader, which saves a round trip. A high log rate or many active clients
  * would congest its network, and with it every commit and heartbeat. The client then uses the fastest followers, or
- * keeps to one of its own, respectively. See journal/write-path.md. Confined to the client's I/O thread.
+ * keeps to one of its own, respectively. A client with a site chooses only among the replicas of
+ * that site, unless they cannot take the batch or stall. See journal/write-path.md. Confined to the client's I/O thread.
  */
 final class ReplicaSelector {
     /** The active clients in the whole cluster from which they avoid the leader. */
@@ -42,7 +43,8 @@ final class ReplicaSelector {
         long[] ranksByReplicaId = new SplittableRandom(affinitySeed)
                 .longs(Membership.MAX_ENDPOINT_COUNT)
                 .toArray();
-        affinityOrder = Comparator.<Endpoint, Boolean>comparing(endpoint -> endpoint.load.isLeader())
+        affinityOrder = Comparator.<Endpoint, Boolean>comparing(endpoint -> !endpoint.isLocal)
+                .thenComparing(endpoint -> endpoint.load.isLeader())
                 .thenComparingLong(endpoint -> ranksByReplicaId[endpoint.replicaId % ranksByReplicaId.length]);
         // A random start keeps clients that each send one request from all choosing the same replica.
         rotationIndex = random.nextInt(Membership.MAX_ENDPOINT_COUNT);
@@ -73,11 +75,12 @@ final class ReplicaSelector {
         if (isSpreading(nowNanos)) {
             return 0;
         }
-        boolean isLeaderPreferred = isLeaderPreferred(batch, nowNanos);
+        boolean isLocalOnly = hasLocalEndpoint(batch, nowNanos);
+        boolean isLeaderPreferred = isLeaderPreferred(batch, isLocalOnly, nowNanos);
         int dueCount = 0;
         boolean hasRecentSample = false;
         for (Endpoint endpoint : endpoints) {
-            if (endpoint.hasSample() && endpoint.canTake(batch)) {
+            if (endpoint.hasSample() && isCandidate(endpoint, batch, isLocalOnly)) {
                 hasRecentSample |= endpoint.hasRecentSample(nowNanos);
                 dueCount += estimateCost(endpoint, isLeaderPreferred, nowNanos) <= 0 ? 1 : 0;
             }
@@ -87,13 +90,14 @@ final class ReplicaSelector {
 
     /** Endpoints of equal cost take turns. */
     private @Nullable Endpoint chooseByCost(Batch batch, long nowNanos) {
-        boolean isLeaderPreferred = isLeaderPreferred(batch, nowNanos);
+        boolean isLocalOnly = hasLocalEndpoint(batch, nowNanos);
+        boolean isLeaderPreferred = isLeaderPreferred(batch, isLocalOnly, nowNanos);
         Endpoint best = null;
         double bestCost = Double.POSITIVE_INFINITY;
         for (int step = 1; step <= endpoints.size(); step++) {
             Endpoint endpoint = endpoints.get((rotationIndex + step) % endpoints.size());
             double cost = estimateCost(endpoint, isLeaderPreferred, nowNanos);
-            if (cost < bestCost && endpoint.canTake(batch)) {
+            if (cost < bestCost && isCandidate(endpoint, batch, isLocalOnly)) {
                 best = endpoint;
                 bestCost = cost;
             }
@@ -104,10 +108,25 @@ final class ReplicaSelector {
         return best;
     }
 
-    /** During a stall the backlog is spread, since each replica admits only so much of it. */
-    private boolean isLeaderPreferred(Batch batch, long nowNanos) {
+    private boolean hasLocalEndpoint(Batch batch, long nowNanos) {
         for (Endpoint endpoint : endpoints) {
-            if (endpoint.load.isLeader() && !endpoint.load.isLogRateHigh() && endpoint.canTake(batch)) {
+            if (endpoint.isLocal && endpoint.canTake(batch) && !endpoint.isStalled(nowNanos)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isCandidate(Endpoint endpoint, Batch batch, boolean isLocalOnly) {
+        return (endpoint.isLocal || !isLocalOnly) && endpoint.canTake(batch);
+    }
+
+    /** During a stall the backlog is spread, since each replica admits only so much of it. */
+    private boolean isLeaderPreferred(Batch batch, boolean isLocalOnly, long nowNanos) {
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.load.isLeader()
+                    && !endpoint.load.isLogRateHigh()
+                    && isCandidate(endpoint, batch, isLocalOnly)) {
                 return !endpoint.isStalled(nowNanos);
             }
         }
@@ -134,7 +153,10 @@ final class ReplicaSelector {
         if (first == null) {
             return null;
         }
-        if (second == null || second.load.isLeader() || !second.canTake(batch)) {
+        if (second == null
+                || second.load.isLeader()
+                || (first.isLocal && !second.isLocal && !first.isStalled(nowNanos))
+                || !second.canTake(batch)) {
             return first.canTake(batch) ? first : null;
         }
         boolean isSecondBetter = !first.canTake(batch)

@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A router connected to three serving replicas that do only what the test tells them. */
 final class RouterFixture implements Network {
@@ -60,9 +61,8 @@ final class RouterFixture implements Network {
     final Queue<SentFrame> requests = new ArrayDeque<>();
     final List<Endpoint> disconnected = new ArrayList<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
-    private final ClientSettings settings =
-            ClientSettings.builder().addresses(MEMBERS).build();
-    private final RequestQueue queue = new RequestQueue(settings, () -> {});
+    private final ClientSettings settings;
+    private final RequestQueue queue;
     private final Router router;
     private long nowNanos;
     private long dueNanos;
@@ -72,6 +72,13 @@ final class RouterFixture implements Network {
     }
 
     RouterFixture(long affinitySeed) {
+        this(affinitySeed, null);
+    }
+
+    /** Replica N is in {@code site-N}. */
+    RouterFixture(long affinitySeed, @Nullable String site) {
+        settings = ClientSettings.builder().addresses(MEMBERS).site(site).build();
+        queue = new RequestQueue(settings, () -> {});
         router = new Router(settings, this, queue, affinitySeed, new Random(1));
         advance();
         recoverEndpoints();
@@ -105,7 +112,13 @@ final class RouterFixture implements Network {
         ServingState serving = new ServingState(true, logTime);
         for (Endpoint endpoint : endpoints) {
             if (endpoint.state == Endpoint.State.CONNECTING) {
-                Welcome welcome = new Welcome(new UUID(1, 1), endpoint.index + 1, Role.ADMIN, serving, MEMBERS);
+                Welcome welcome = new Welcome(
+                        new UUID(1, 1),
+                        endpoint.index + 1,
+                        Role.ADMIN,
+                        serving,
+                        MEMBERS,
+                        "site-" + (endpoint.index + 1));
                 router.handleFrame(endpoint, FrameType.WELCOME, 0, welcome.encode(), nowNanos);
             } else if (endpoint.state == Endpoint.State.PINGED) {
                 router.handleFrame(

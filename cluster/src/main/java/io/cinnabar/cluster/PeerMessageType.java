@@ -23,5 +23,7 @@ public enum PeerMessageType {
     /** The sender's commit index, for {@code PeerCommitMonitor}. */
     COMMIT_INDEX,
     /** The sender's usable disk space, for {@code DiskAdmission}. */
-    DISK_SPACE
+    DISK_SPACE,
+    /** A {@code SiteReport}. */
+    SITE_REPORT
 }

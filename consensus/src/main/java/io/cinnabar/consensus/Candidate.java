@@ -127,7 +127,9 @@ final class Candidate extends Campaigner {
         }
         long waitedMillis = getMillisSinceQuorum();
         // A refusal needs a sync too, so a peer that answered the pre-vote gets twice the time that the majority took.
-        long graceMillis = context.getGraceMillis() + (tally.expectedVoteCount > 0 ? getQuorumLatencyMillis() : 0);
+        long graceMillis = context.getGraceMillis()
+                + 2L * context.getWitnessRoundTripMillis()
+                + (tally.expectedVoteCount > 0 ? getQuorumLatencyMillis() : 0);
         isInGracePeriod = tally.silentCount > 0 && waitedMillis < graceMillis;
         return !isInGracePeriod;
     }

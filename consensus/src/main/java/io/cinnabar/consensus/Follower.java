@@ -70,9 +70,10 @@ final class Follower implements RoleState {
         }
     }
 
-    /** Orders the remaining replicas by id, so that the first campaigns without delay. */
+    /** Orders the remaining replicas by their campaign rank, so that the first campaigns without delay. */
     private long getStaggerMillis() {
-        return context.getStaggerMillis(context.replicaId - (context.replicaId > leaderId ? 2 : 1));
+        int rank = context.getCampaignRank(context.replicaId);
+        return context.getStaggerMillis(rank - (rank > context.getCampaignRank(leaderId) ? 2 : 1));
     }
 
     void postponeCampaign(long delayMillis) {

@@ -170,6 +170,21 @@ public final class Raft {
         return context.getRole() instanceof Leader leader && leader.startTransfer(targetId);
     }
 
+    /** Sets which replicas campaign first after the loss of a leader; by default the lowest ids. It decides no vote. */
+    public void setCampaignOrder(List<Integer> replicaIds) {
+        context.setCampaignOrder(replicaIds);
+    }
+
+    /**
+     * Lengthens the timeouts for distant replicas.
+     *
+     * @param roundTripMillis scales the timeouts of elections
+     * @param witnessRoundTripMillis scales the grace periods, in which the furthest replica can expose a rollback
+     */
+    public void setRoundTrips(int roundTripMillis, int witnessRoundTripMillis) {
+        context.setRoundTrips(roundTripMillis, witnessRoundTripMillis);
+    }
+
     /** Reports that all log operations through {@code sequence} are durable. */
     public void onLogSynced(long sequence) {
         log.onSynced(sequence);

@@ -2,7 +2,9 @@ package io.cinnabar.consensus;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +31,9 @@ final class RaftContext {
 
     private record DeferredMessage(int to, RaftMessage message) {}
 
-    final RaftSettings settings;
+    /** The configured settings, scaled by {@link #setRoundTrips}. */
+    RaftSettings settings;
+
     final int replicaId;
     final int replicaCount;
     final int quorumSize;
@@ -42,6 +46,7 @@ final class RaftContext {
     final LogTimeBound timeBound;
     final ElectionBackoff backoff = new ElectionBackoff();
 
+    private final RaftSettings configuredSettings;
     private final RaftOutput output;
     private final SplittableRandom random;
     private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
@@ -50,6 +55,11 @@ final class RaftContext {
     /** By peer id, whether it has ever connected to this process or sent it a message. */
     private final boolean[] hasContact;
 
+    /** By replica id, its position in the order of campaigns, from 1. */
+    private final int[] campaignRanks;
+
+    private int roundTripMillis;
+    private int witnessRoundTripMillis;
     private RoleState role;
     private boolean hasTicked;
     private long monotonicNanos;
@@ -84,6 +94,8 @@ final class RaftContext {
                     "expected an odd replicaCount=%d and 1 <= replicaId=%d <= it".formatted(replicaCount, replicaId));
         }
         this.settings = settings;
+        configuredSettings = settings;
+        campaignRanks = IntStream.rangeClosed(0, replicaCount).toArray();
         this.replicaId = replicaId;
         this.replicaCount = replicaCount;
         this.output = output;
@@ -172,7 +184,28 @@ final class RaftContext {
 
     /** Returns the delay that keeps the campaign with this {@code rank} apart from the others. */
     long getStaggerMillis(int rank) {
-        return (long) rank * settings.heartbeatMillis() / 5;
+        return (long) rank * settings.heartbeatMillis() / 5 + (long) rank * roundTripMillis / 2;
+    }
+
+    int getCampaignRank(int memberId) {
+        return campaignRanks[memberId];
+    }
+
+    void setCampaignOrder(List<Integer> replicaIds) {
+        for (int index = 0; index < replicaIds.size(); index++) {
+            campaignRanks[replicaIds.get(index)] = index + 1;
+        }
+    }
+
+    void setRoundTrips(int newRoundTripMillis, int newWitnessRoundTripMillis) {
+        roundTripMillis = newRoundTripMillis;
+        witnessRoundTripMillis = newWitnessRoundTripMillis;
+        settings = configuredSettings.withRoundTrip(roundTripMillis);
+    }
+
+    /** Returns the round trip to the furthest replica that may know what a near majority has lost. */
+    int getWitnessRoundTripMillis() {
+        return witnessRoundTripMillis;
     }
 
     /** Returns the highest value that a majority of {@code values}, one per replica, has reached. Sorts the array. */

@@ -22,6 +22,9 @@ final class RestartGuard {
     /** Lifts a restored counter above the values that only unreachable peers have witnessed. */
     private static final long COUNTER_MARGIN = 1L << 32;
 
+    /** A witness answers after the handshakes of TCP, TLS and the peers, and the probe itself, with slack. */
+    private static final int WITNESS_ROUND_TRIP_COUNT = 6;
+
     private final RaftContext context;
     private final MetadataWriter metadata;
 
@@ -41,7 +44,8 @@ final class RestartGuard {
     private long restartEpoch;
     private int answerCount = 1;
     private long highestWitnessedCounter;
-    private long graceDeadlineMillis = NEVER;
+    private long graceStartMillis = NEVER;
+    private boolean hasGraceEnded;
     private boolean isProbeComplete;
     private boolean isConfirmed;
 
@@ -309,10 +313,13 @@ final class RestartGuard {
     }
 
     private void evaluateProbe() {
-        if (answerCount >= context.quorumSize && graceDeadlineMillis == NEVER) {
-            graceDeadlineMillis = context.getNowMillis() + context.settings.graceMillis();
+        if (answerCount >= context.quorumSize && graceStartMillis == NEVER) {
+            graceStartMillis = context.getNowMillis();
         }
-        isProbeComplete = answerCount == context.replicaCount || context.getNowMillis() >= graceDeadlineMillis;
+        long graceMillis =
+                context.settings.graceMillis() + (long) WITNESS_ROUND_TRIP_COUNT * context.getWitnessRoundTripMillis();
+        hasGraceEnded |= graceStartMillis != NEVER && context.getNowMillis() - graceStartMillis >= graceMillis;
+        isProbeComplete = answerCount == context.replicaCount || hasGraceEnded;
         endOtherForces();
     }
 

@@ -89,7 +89,7 @@ final class Voter {
                 sendLogSuffix(from, request);
             }
             if (!hasLeader && context.getRole() instanceof Follower follower) {
-                follower.expediteCampaign(context.getStaggerMillis(context.replicaId));
+                follower.expediteCampaign(context.getStaggerMillis(getOwnRank()));
             }
             return false;
         }
@@ -100,8 +100,12 @@ final class Voter {
             refusedPreVote = new RefusedPreVote(from, request, context.getNowMillis());
             return false;
         }
-        yieldCampaign(recency < 0 || from < context.replicaId);
+        yieldCampaign(recency < 0 || context.getCampaignRank(from) < getOwnRank());
         return true;
+    }
+
+    private int getOwnRank() {
+        return context.getCampaignRank(context.replicaId);
     }
 
     /** A refusal can defeat a majority, so it comes with what the candidate lacks. */
@@ -142,7 +146,7 @@ final class Voter {
             return;
         }
         long delayMillis = context.backoff.scaleVoteMillis(
-                context.settings.graceMillis() + context.getStaggerMillis(context.replicaId));
+                context.settings.graceMillis() + context.getStaggerMillis(getOwnRank()));
         if (context.getRole() instanceof Follower follower) {
             follower.postponeCampaign(delayMillis);
         } else if (context.getRole() instanceof PreCandidate preCandidate && isPeerPreferred) {

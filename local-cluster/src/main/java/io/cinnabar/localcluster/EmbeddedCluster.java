@@ -4,6 +4,7 @@ import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.Site;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.recovery.RouteChoice;
@@ -70,7 +71,8 @@ public final class EmbeddedCluster implements AutoCloseable {
                 Map.of(),
                 SETTINGS,
                 ServerConfiguration.DERIVED_FROM_MACHINE,
-                RollbackSettings.DEFAULT);
+                RollbackSettings.DEFAULT,
+                Site.NONE);
         servers.put(replicaId, new Server(configuration, stateMachines));
     }
 

@@ -1,5 +1,6 @@
 package io.cinnabar.localcluster;
 
+import io.cinnabar.client.ClientSettings;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.replica.storage.ReplicaStorage;
@@ -35,6 +36,7 @@ public final class LocalCluster implements AutoCloseable {
     private final boolean isDirectoryTemporary;
     private final List<ReplicaAddress> addresses;
     private final @Nullable PeerNetwork peerNetwork;
+    private final @Nullable SiteNetwork sites;
     private final List<ReplicaProcess> replicas;
     private final Thread shutdownHook = new Thread(this::releaseResources, "local-cluster-shutdown");
 
@@ -48,7 +50,8 @@ public final class LocalCluster implements AutoCloseable {
         addresses = IntStream.range(0, options.replicaCount())
                 .mapToObj(index -> new ReplicaAddress("127.0.0.1", basePort + index * ReplicaAddress.PORT_COUNT))
                 .toList();
-        peerNetwork = options.hasPeerProxies() ? new PeerNetwork(addresses) : null;
+        sites = options.sites();
+        peerNetwork = options.hasPeerProxies() ? new PeerNetwork(addresses, sites) : null;
         replicas = IntStream.rangeClosed(1, options.replicaCount())
                 .mapToObj(replicaId -> createReplica(replicaId, options.startArguments()))
                 .toList();
@@ -94,6 +97,17 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the proxies between the replicas, if the options asked for them. */
     public Optional<PeerNetwork> getPeerNetwork() {
         return Optional.ofNullable(peerNetwork);
+    }
+
+    /** Returns the settings of a client in {@link SiteNetwork#HOME_SITE}, or {@code settings} if there are no sites. */
+    public ClientSettings placeClient(ClientSettings settings) {
+        return sites == null
+                ? settings
+                : settings.toBuilder()
+                        .site(SiteNetwork.HOME_SITE)
+                        .addresses(getPeerNetwork().orElseThrow().listClientAddresses())
+                        .discoverMembers(false)
+                        .build();
     }
 
     /** Returns every replica; element 0 is replica 1. */
@@ -151,6 +165,11 @@ public final class LocalCluster implements AutoCloseable {
         String addressList = addresses.stream().map(ReplicaAddress::toString).collect(Collectors.joining(","));
         List<String> command =
                 new ArrayList<>(List.of(getLauncher(), "format", directory.toString(), "--replicas", addressList));
+        if (sites != null) {
+            command.add("--sites=" + String.join(",", sites.getLayout().names()));
+            command.add(
+                    "--preferred-sites=" + String.join(",", sites.getLayout().preferredNames()));
+        }
         if (isTlsEnabled) {
             command.add("--tls");
         }

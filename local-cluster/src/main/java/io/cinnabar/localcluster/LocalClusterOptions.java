@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param basePort the first replica's client port, or 0 to choose free ports
  * @param hasPeerProxies whether the replicas reach each other through a {@link PeerNetwork}
  * @param diskBytes the size of each replica's {@link LimitedDisk}, or 0 to share the disk of {@code directory}
+ * @param sites the delays and limits of the proxies, or null for a cluster without sites
  */
 public record LocalClusterOptions(
         int replicaCount,
@@ -20,42 +21,49 @@ public record LocalClusterOptions(
         List<String> startArguments,
         int basePort,
         boolean hasPeerProxies,
-        long diskBytes) {
+        long diskBytes,
+        @Nullable SiteNetwork sites) {
     public LocalClusterOptions {
         startArguments = List.copyOf(startArguments);
+        hasPeerProxies |= sites != null;
     }
 
     public static LocalClusterOptions ofReplicaCount(int replicaCount) {
-        return new LocalClusterOptions(replicaCount, null, false, List.of(), 0, false, 0);
+        return new LocalClusterOptions(replicaCount, null, false, List.of(), 0, false, 0, null);
     }
 
     public LocalClusterOptions withDirectory(@Nullable Path newDirectory) {
         return new LocalClusterOptions(
-                replicaCount, newDirectory, isTlsEnabled, startArguments, basePort, hasPeerProxies, diskBytes);
+                replicaCount, newDirectory, isTlsEnabled, startArguments, basePort, hasPeerProxies, diskBytes, sites);
     }
 
     public LocalClusterOptions withTls(boolean isEnabled) {
         return new LocalClusterOptions(
-                replicaCount, directory, isEnabled, startArguments, basePort, hasPeerProxies, diskBytes);
+                replicaCount, directory, isEnabled, startArguments, basePort, hasPeerProxies, diskBytes, sites);
     }
 
     public LocalClusterOptions withStartArguments(List<String> arguments) {
         return new LocalClusterOptions(
-                replicaCount, directory, isTlsEnabled, arguments, basePort, hasPeerProxies, diskBytes);
+                replicaCount, directory, isTlsEnabled, arguments, basePort, hasPeerProxies, diskBytes, sites);
     }
 
     public LocalClusterOptions withBasePort(int port) {
         return new LocalClusterOptions(
-                replicaCount, directory, isTlsEnabled, startArguments, port, hasPeerProxies, diskBytes);
+                replicaCount, directory, isTlsEnabled, startArguments, port, hasPeerProxies, diskBytes, sites);
     }
 
     public LocalClusterOptions withPeerProxies(boolean isEnabled) {
         return new LocalClusterOptions(
-                replicaCount, directory, isTlsEnabled, startArguments, basePort, isEnabled, diskBytes);
+                replicaCount, directory, isTlsEnabled, startArguments, basePort, isEnabled, diskBytes, sites);
     }
 
     public LocalClusterOptions withDiskBytes(long byteCount) {
         return new LocalClusterOptions(
-                replicaCount, directory, isTlsEnabled, startArguments, basePort, hasPeerProxies, byteCount);
+                replicaCount, directory, isTlsEnabled, startArguments, basePort, hasPeerProxies, byteCount, sites);
+    }
+
+    public LocalClusterOptions withSites(@Nullable SiteNetwork newSites) {
+        return new LocalClusterOptions(
+                replicaCount, directory, isTlsEnabled, startArguments, basePort, hasPeerProxies, diskBytes, newSites);
     }
 }

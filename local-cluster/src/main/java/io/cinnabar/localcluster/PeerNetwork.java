@@ -15,8 +15,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A loopback TCP proxy for each ordered pair of replicas. A blocked direction delivers nothing, not even the end of the
@@ -25,6 +29,12 @@ import java.util.stream.Collectors;
 public final class PeerNetwork implements AutoCloseable {
     private static final int BUFFER_BYTES = 64 * 1024;
     private static final long BLOCKED_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** The end of a link that stands for the clients of {@link SiteNetwork#HOME_SITE}. */
+    private static final int CLIENT_ID = 0;
+
+    /** One direction between two sites. */
+    private record SiteLink(String receiverSite, long delayNanos, Throttle throttle, LongAdder peerBytes) {}
 
     private record Link(int senderId, int receiverId) {
         Link reverseDirection() {
@@ -57,9 +67,17 @@ public final class PeerNetwork implements AutoCloseable {
     private final Map<Link, ServerSocket> listeners = new HashMap<>();
     private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
     private final Map<Link, Throttle> throttles = new ConcurrentHashMap<>();
+    private final List<ReplicaAddress> addresses;
+
+    /** Constant once a listener runs. */
+    private final Map<Link, SiteLink> siteLinks = new HashMap<>();
 
     /** Element 0 of {@code addresses} is replica 1. */
-    PeerNetwork(List<ReplicaAddress> addresses) {
+    PeerNetwork(List<ReplicaAddress> addresses, @Nullable SiteNetwork sites) {
+        this.addresses = addresses;
+        if (sites != null) {
+            connectSites(sites);
+        }
         for (int dialerId = 1; dialerId <= addresses.size(); dialerId++) {
             for (int targetId = 1; targetId <= addresses.size(); targetId++) {
                 if (dialerId != targetId) {
@@ -69,6 +87,52 @@ public final class PeerNetwork implements AutoCloseable {
                 }
             }
         }
+    }
+
+    private void connectSites(SiteNetwork sites) {
+        Map<List<String>, SiteLink> linksBySites = new HashMap<>();
+        IntFunction<String> siteFinder = id -> id == CLIENT_ID ? SiteNetwork.HOME_SITE : sites.getSiteName(id);
+        for (int senderId = CLIENT_ID; senderId <= addresses.size(); senderId++) {
+            for (int receiverId = CLIENT_ID; receiverId <= addresses.size(); receiverId++) {
+                String from = siteFinder.apply(senderId);
+                String to = siteFinder.apply(receiverId);
+                if (!from.equals(to)) {
+                    long delayNanos = sites.getRoundTrip(from, to).toNanos() / 2;
+                    siteLinks.put(
+                            new Link(senderId, receiverId),
+                            linksBySites.computeIfAbsent(
+                                    List.of(from, to),
+                                    _ -> new SiteLink(
+                                            to, delayNanos, new Throttle(sites.bytesPerSecond()), new LongAdder())));
+                }
+            }
+        }
+        for (Link link : siteLinks.keySet()) {
+            if (link.senderId == CLIENT_ID) {
+                startListener(link, addresses.get(link.receiverId - 1).resolveClientAddress());
+            }
+        }
+    }
+
+    /** Returns where the clients of {@link SiteNetwork#HOME_SITE} reach each replica: a remote one through a proxy. */
+    public List<String> listClientAddresses() {
+        return IntStream.rangeClosed(1, addresses.size())
+                .mapToObj(replicaId -> {
+                    ServerSocket listener = listeners.get(new Link(CLIENT_ID, replicaId));
+                    return listener == null
+                            ? addresses.get(replicaId - 1).toString()
+                            : "127.0.0.1:" + listener.getLocalPort();
+                })
+                .toList();
+    }
+
+    /** Returns what the replicas of a site have been sent by those of the other sites. */
+    public long countPeerBytesInto(String siteName) {
+        return siteLinks.values().stream()
+                .distinct()
+                .filter(link -> link.receiverSite().equals(siteName))
+                .mapToLong(link -> link.peerBytes().sum())
+                .sum();
     }
 
     /** Returns the value of {@code --peer-proxy} for {@code replicaId}. */
@@ -154,8 +218,11 @@ public final class PeerNetwork implements AutoCloseable {
     }
 
     private void relayBytes(Socket sender, Socket receiver, Link link) {
+        SiteLink siteLink = siteLinks.get(link);
+        DelayLine delayLine = null;
         try {
             receiver.setTcpNoDelay(true);
+            delayLine = siteLink == null ? null : new DelayLine(receiver.getOutputStream(), siteLink.delayNanos());
             byte[] buffer = new byte[BUFFER_BYTES];
             int byteCount;
             while ((byteCount = sender.getInputStream().read(buffer)) >= 0) {
@@ -164,12 +231,22 @@ public final class PeerNetwork implements AutoCloseable {
                 if (throttle != null) {
                     TimeUnit.NANOSECONDS.sleep(throttle.reserveNanos(byteCount));
                 }
-                receiver.getOutputStream().write(buffer, 0, byteCount);
+                if (siteLink == null || delayLine == null) {
+                    receiver.getOutputStream().write(buffer, 0, byteCount);
+                } else {
+                    siteLink.peerBytes()
+                            .add(link.senderId == CLIENT_ID || link.receiverId == CLIENT_ID ? 0 : byteCount);
+                    TimeUnit.NANOSECONDS.sleep(siteLink.throttle().reserveNanos(byteCount));
+                    delayLine.write(buffer, byteCount);
+                }
             }
         } catch (IOException | InterruptedException e) {
             // A replica has closed the connection or died.
         } finally {
             waitUntilUnblocked(link);
+            if (delayLine != null) {
+                delayLine.finish();
+            }
             closeSocket(receiver);
         }
     }

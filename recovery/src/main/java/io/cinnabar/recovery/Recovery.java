@@ -3,6 +3,7 @@ package io.cinnabar.recovery;
 import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
+import io.cinnabar.cluster.Topology.Stage;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.recovery.RecoveryEffect.DiscardState;
@@ -159,6 +160,14 @@ public final class Recovery {
             rejoin.cancel();
         }
         rejoin = new Rejoin(context, effects, condition);
+    }
+
+    /** Returns what the peers of this site are told, so that only one of them fetches from other sites. */
+    public Stage getStage() {
+        if (rejoin == null) {
+            return Stage.COMPLETE;
+        }
+        return rejoin.isPlanning() ? Stage.PLANNING : Stage.FETCHING;
     }
 
     public Readiness getReadiness() {

@@ -1,5 +1,6 @@
 package io.cinnabar.recovery;
 
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.recovery.message.Message;
 import io.cinnabar.recovery.message.MessageCodec;
@@ -17,8 +18,7 @@ import java.util.function.Supplier;
  * @param ids never repeats a value, also across restarts, so that a late response matches no later request
  */
 public record RecoveryContext(
-        int replicaId,
-        int replicaCount,
+        Topology topology,
         RecoverySettings settings,
         RecoveryHost host,
         Log log,
@@ -29,6 +29,14 @@ public record RecoveryContext(
         LongSupplier clock,
         long processStartNanos,
         LongSupplier ids) {
+    public int replicaId() {
+        return topology.getReplicaId();
+    }
+
+    public int replicaCount() {
+        return topology.getReplicaCount();
+    }
+
     public long getNanos() {
         return clock.getAsLong();
     }

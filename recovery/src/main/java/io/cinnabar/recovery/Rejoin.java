@@ -18,6 +18,7 @@ import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.recovery.plan.PeerProbe;
 import io.cinnabar.recovery.plan.Route;
 import io.cinnabar.recovery.plan.RoutePlanner;
+import io.cinnabar.recovery.plan.SiteTurn;
 import io.cinnabar.recovery.replay.LogPuller;
 import io.cinnabar.recovery.transfer.SnapshotBounds;
 import io.cinnabar.recovery.transfer.Transfer;
@@ -113,7 +114,7 @@ final class Rejoin {
         report = new RejoinReport(context);
         rateMeter = new RejoinRateMeter(startNanos);
         report.recordEvent("recovery_started");
-        sources = new SourceSet(context.replicaId(), context.replicaCount());
+        sources = new SourceSet(context.topology());
         probe = new PeerProbe(context, sources);
         scheduler = new FetchScheduler(context, sources, report::recordResponse);
         logCatchUp = new LogCatchUp(context, sources, effects);
@@ -129,6 +130,10 @@ final class Rejoin {
             return Readiness.COMPLETE;
         }
         return servingCriterion.isMet() ? Readiness.SERVING : Readiness.RECOVERING;
+    }
+
+    boolean isPlanning() {
+        return phase instanceof Planning;
     }
 
     RejoinReport getReport() {
@@ -322,9 +327,11 @@ final class Rejoin {
             // Even without a route, since replicas that wait for each other's state would deadlock.
             loadCheckpointIfAbsent(state);
         }
-        if (route == Route.NONE) {
+        if (route == Route.NONE || (route == Route.TRANSFER && shouldWaitForSite(planner, log))) {
             return planning;
         }
+        sources.startSchedule(
+                route == Route.REPLAY ? planner.missedLogBytes() : planner.missingStateBytes(), context.getNanos());
         LOGGER.info(
                 "catching up by route={} from index={}: missedLogBytes={} missingStateBytes={}",
                 route,
@@ -344,6 +351,14 @@ final class Rejoin {
             logCatchUp.setMode(Mode.SUSPENDED);
         }
         return new Transferring(new Transfer(context, effects, sources, report, isReusable));
+    }
+
+    /** A majority that cannot commit may need this replica, and a small state is not worth a wait. */
+    private boolean shouldWaitForSite(RoutePlanner planner, LogView log) {
+        return planner.missingStateBytes() > context.settings().getMaxUnskippedBytes()
+                && context.getNanos() - startNanos < SiteTurn.MAX_WAIT_NANOS
+                && SiteTurn.isPeerFirst(context.topology())
+                && !logCatchUp.areCommitsStalled(log);
     }
 
     /** Returns whether a peer can supply a snapshot that loses nothing, although it need not be ahead of the log. */

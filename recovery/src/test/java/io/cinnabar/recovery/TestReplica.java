@@ -1,5 +1,7 @@
 package io.cinnabar.recovery;
 
+import io.cinnabar.cluster.Site;
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.EngineSettings;
@@ -123,8 +125,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
         isCatchingUp = false;
         origin = Origin.NONE;
         recovery = new Recovery(new RecoveryContext(
-                replicaId,
-                replicaCount,
+                new Topology(replicaId, replicaCount, Site.NONE),
                 cluster.settings,
                 this,
                 log,

@@ -2,6 +2,7 @@ package io.cinnabar.replica;
 
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.RaftMessage;
@@ -46,6 +47,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
 
     RaftEffects(
             ReplicaEnvironment environment,
+            Topology topology,
             ReplicaSettings settings,
             ReplicaStorage storage,
             ReadPipeline reads,
@@ -67,11 +69,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
         payloads = new PayloadResolver(
                 settings.raft().maxCacheBytes(),
                 environment.transport(),
-                new PayloadDistributor(
-                        environment.getReplicaId(),
-                        environment.getReplicaCount(),
-                        environment.transport(),
-                        environment.nanoClock()),
+                new PayloadDistributor(topology, environment.transport(), environment.nanoClock()),
                 (request, peerId) -> raft.receive(peerId, request));
     }
 

@@ -2,6 +2,7 @@ package io.cinnabar.replica;
 
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.GarbageBudget;
@@ -50,6 +51,7 @@ final class RecoveryDriver implements RecoveryHost {
 
     RecoveryDriver(
             ReplicaEnvironment environment,
+            Topology topology,
             RecoverySettings settings,
             ReplicaStorage storage,
             Raft raft,
@@ -64,8 +66,7 @@ final class RecoveryDriver implements RecoveryHost {
         this.proposals = proposals;
 
         recovery = new Recovery(new RecoveryContext(
-                environment.getReplicaId(),
-                environment.getReplicaCount(),
+                topology,
                 settings,
                 this,
                 storage.log(),

@@ -1,5 +1,6 @@
 package io.cinnabar.replica;
 
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.Role;
 import io.cinnabar.engine.Engine;
@@ -19,6 +20,8 @@ import io.cinnabar.replica.request.ReadPipeline;
 import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.replica.request.RequestHandler;
 import io.cinnabar.replica.request.RequestPath;
+import io.cinnabar.replica.site.LeaderPlacement;
+import io.cinnabar.replica.site.SiteMonitor;
 import io.cinnabar.replica.state.StateApplier;
 import io.cinnabar.replica.state.StateHolder;
 import io.cinnabar.replica.status.HealthMonitor;
@@ -60,6 +63,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final ReplicaRegistry registry;
     private final RaftEffects raftEffects;
     private final Raft raft;
+    private final SiteMonitor sites;
+    private final LeaderPlacement placement;
     private final LeadershipMonitor leadership;
     private final ProposalRouter proposals;
     private final LatencyMonitor latencyMonitor = new LatencyMonitor();
@@ -103,9 +108,13 @@ public final class Replica implements RequestHandler, AutoCloseable {
         peerCommits = new PeerCommitMonitor(
                 environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
         reads = new ReadPipeline(settings.requests(), latencyMonitor);
-        raftEffects = new RaftEffects(environment, settings, storage, reads, logTimeMonitor, core);
+        Topology topology = new Topology(environment.getReplicaId(), environment.getReplicaCount(), environment.site());
+        raftEffects = new RaftEffects(environment, topology, settings, storage, reads, logTimeMonitor, core);
         raft = raftEffects.getRaft();
-        leadership = new LeadershipMonitor(raft, observer, settings.requests().leaderlessNanos());
+        leadership = new LeadershipMonitor(
+                raft, topology, observer, settings.requests().leaderlessNanos());
+        sites = new SiteMonitor(topology, raft, environment.transport(), environment.nanoClock());
+        placement = new LeaderPlacement(topology, leadership::transferLeadership);
         proposals = new ProposalRouter(
                 environment, settings.requests(), raft, raftEffects.getPayloadResolver(), latencyMonitor);
         commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
@@ -124,8 +133,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
         health = new HealthMonitor(
                 settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor(), environment.wallClock());
         applier = new StateApplier(environment, settings, storage, raftEffects, state, core, new ApplierListener());
-        recoveryDriver =
-                new RecoveryDriver(environment, settings.recovery(), storage, raft, applier, proposals, core, observer);
+        recoveryDriver = new RecoveryDriver(
+                environment, topology, settings.recovery(), storage, raft, applier, proposals, core, observer);
         recovery = recoveryDriver.getRecovery();
         repairCount = storage.hasDamagedFile() && !storage.isStaleAndEmpty(environment.getReplicaCount()) ? 1 : 0;
         registry = new ReplicaRegistry(core);
@@ -251,6 +260,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     @Override
+    public String getSiteName() {
+        return environment.site().name();
+    }
+
+    @Override
     public boolean isLeader() {
         return isLeader;
     }
@@ -294,6 +308,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
     private void registerComponents() {
         PeerMessageRouter router = registry.getPeerRouter();
+        sites.register(router);
         raftEffects.register(registry);
         diskAdmission.register(registry);
         registry.addEntryListener(maintenance::onDispatched);
@@ -371,6 +386,10 @@ public final class Replica implements RequestHandler, AutoCloseable {
             leadership.transferLeadership(Raft.NO_REPLICA);
         }
         health.tick(nowNanos, state.getEngine());
+        if (environment.site().isNamed()) {
+            sites.tick(nowNanos, recovery.getStage(), isFitToLead());
+            placement.tick(nowNanos, raft.getLeaderId());
+        }
         isYieldingToPeer = recovery.isPeerRecovering() && !maintenance.isDiskSpaceLow();
         isIdle = logTime - lastCommandLogTime > IDLE_AFTER_MILLIS
                 && isServing()
@@ -383,6 +402,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 && requests.getOutstandingBytes() == 0) {
             drainListener.run();
         }
+    }
+
+    /** Is false in each case in which a leader would soon hand over. */
+    private boolean isFitToLead() {
+        return isServing() && getCondition().canVote() && getCondition().isComplete() && !isDiskFull();
     }
 
     /** Turns the inputs since the last flush into messages, log writes and dispatched entries. */
@@ -513,7 +537,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 health.getHealth(
                         condition.isComplete(),
                         registry.listStatusWarnings(),
-                        environment.version().getRange()));
+                        environment.version().getRange(),
+                        getSiteName()));
     }
 
     private final class ApplierListener implements StateApplier.Listener {

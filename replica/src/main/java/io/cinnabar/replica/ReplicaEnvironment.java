@@ -2,6 +2,7 @@ package io.cinnabar.replica;
 
 import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.Site;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
  */
 public record ReplicaEnvironment(
         DirectoryIdentity identity,
+        Site site,
         Supplier<StateMachine> stateMachines,
         FileSystem fileSystem,
         PeerTransport transport,

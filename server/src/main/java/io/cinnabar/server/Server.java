@@ -151,6 +151,7 @@ public final class Server implements AutoCloseable {
                     storage.directory().getClusterVersion());
             ReplicaEnvironment environment = new ReplicaEnvironment(
                     configuration.getIdentity(),
+                    configuration.site(),
                     stateMachines,
                     fileSystem,
                     transport,

@@ -5,6 +5,7 @@ import static io.cinnabar.server.fuzz.Samples.encodeValue;
 
 import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.cluster.Site;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.replica.payload.PathLoad;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 class PeerMessageFuzzTests {
     private static final ReplicaEnvironment ENVIRONMENT = new ReplicaEnvironment(
             new DirectoryIdentity(new UUID(1, 2), 1, 3),
+            Site.NONE,
             null,
             null,
             null,

@@ -188,7 +188,12 @@ final class ClientConnection extends FramedConnection {
         setFrameLimits(Frame.MAX_REQUEST_BYTES, MAX_EAGER_BYTES);
         announcedMembers = context.listMembers();
         Welcome welcome = new Welcome(
-                context.clusterId(), context.replicaId(), established.role(), getServingState(), announcedMembers);
+                context.clusterId(),
+                context.replicaId(),
+                established.role(),
+                getServingState(),
+                announcedMembers,
+                context.handler().getSiteName());
         writeFrame(FrameType.WELCOME, 0, welcome.encode());
     }
 

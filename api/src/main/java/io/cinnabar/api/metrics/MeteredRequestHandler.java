@@ -116,6 +116,11 @@ public final class MeteredRequestHandler implements RequestHandler {
     }
 
     @Override
+    public String getSiteName() {
+        return delegate.getSiteName();
+    }
+
+    @Override
     public boolean isLeader() {
         return delegate.isLeader();
     }

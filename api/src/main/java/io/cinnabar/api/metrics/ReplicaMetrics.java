@@ -127,6 +127,11 @@ public final class ReplicaMetrics {
                         .name(PREFIX + "build")
                         .help("The replica's software version.")
                         .dataPoint(new InfoSnapshot.InfoDataPointSnapshot(Labels.of("version", health.version())))
+                        .build(),
+                InfoSnapshot.builder()
+                        .name(PREFIX + "site")
+                        .help("The replica's site; empty if it has none.")
+                        .dataPoint(new InfoSnapshot.InfoDataPointSnapshot(Labels.of("site", health.site())))
                         .build());
     }
 

@@ -118,7 +118,7 @@ function renderReplicas(cluster, requestRates) {
       : Array(5).fill('–');
     return createElement('tr', '',
       createElement('td', '', replica_id),
-      createElement('td', '', address),
+      createElement('td', '', status?.site ? `${address} (${status.site})` : address),
       createElement('td', '', status?.version ?? '–'),
       createElement('td', status?.role === 'LEADER' ? 'leader' : '', status?.role.toLowerCase() ?? '–'),
       ...createHealthCells(status),

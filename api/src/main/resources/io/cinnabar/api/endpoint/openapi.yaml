@@ -947,6 +947,7 @@ components:
         version: {type: string, description: Of the replica's software.}
         cluster_version: {type: integer, description: The format version that the replica writes.}
         max_cluster_version: {type: integer, description: The last format version of its software.}
+        site: {type: string, description: The replica's data centre. Absent if it has none.}
         certificate_expiry_time: {$ref: '#/components/schemas/Time'}
         commit_index: {$ref: '#/components/schemas/Count'}
         applied_index: {$ref: '#/components/schemas/Count'}

@@ -3,7 +3,9 @@ package io.cinnabar.benchmark.scenario;
 import io.cinnabar.benchmark.metrics.Window;
 import io.cinnabar.benchmark.report.RateStep;
 import io.cinnabar.benchmark.report.Report;
+import io.cinnabar.localcluster.SiteNetwork;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What to do with a preloaded cluster under the standard load, and which period to report. */
 public interface Scenario {
@@ -32,6 +34,11 @@ public interface Scenario {
     /** Returns whether the scenario limits paths between replicas, which a local cluster then routes through proxies. */
     default boolean needsPeerProxies() {
         return false;
+    }
+
+    /** Returns the sites over which a local cluster is spread, or null. */
+    default @Nullable SiteNetwork getSites() {
+        return null;
     }
 
     /** Returns whether the scenario provokes refusals, which then do not make the run invalid. */

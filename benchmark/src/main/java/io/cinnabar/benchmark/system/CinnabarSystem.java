@@ -33,6 +33,7 @@ public final class CinnabarSystem implements SystemUnderTests {
         this.cluster = cluster;
         try {
             ClientSettings loaded = ClientSettings.load(clientPropertiesFile);
+            loaded = cluster == null ? loaded : cluster.placeClient(loaded);
             settings = isBatchingEnabled
                     ? loaded
                     : loaded.toBuilder().maxBatchCount(1).build();

@@ -33,6 +33,7 @@ import picocli.CommandLine.Spec;
             BenchCommand.FullRestart.class,
             BenchCommand.Checkpoint.class,
             BenchCommand.Links.class,
+            SitesCommand.class,
             BenchCommand.Bursts.class,
             SearchCommand.HotTrain.class,
             SearchCommand.Reads.class,

@@ -141,6 +141,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
                 .withBasePort(basePort)
                 .withDiskBytes(diskBytes)
                 .withPeerProxies(scenario.needsPeerProxies())
+                .withSites(scenario.getSites())
                 .withStartArguments(startArguments);
         WorkloadSettings settings = workload.createSettings(getDefaultHotTrainShare(), shardIndex, shardCount);
         return new BenchmarkSettings(

@@ -58,6 +58,7 @@ public final class StatusCommand extends AdminCommand {
             String version,
             int clusterVersion,
             int maxClusterVersion,
+            @Nullable String site,
             @Nullable Instant certificateExpiryTime,
             long commitIndex,
             long appliedIndex,
@@ -132,6 +133,7 @@ public final class StatusCommand extends AdminCommand {
                         health.version(),
                         health.formatVersions().min(),
                         health.formatVersions().max(),
+                        health.site().isEmpty() ? null : health.site(),
                         health.getCertificateExpiryTime(),
                         status.commitIndex(),
                         status.appliedIndex(),
@@ -171,7 +173,7 @@ public final class StatusCommand extends AdminCommand {
             }
             table.addRow(
                     replica.replicaId(),
-                    replica.address(),
+                    replica.address() + (progress.site() == null ? "" : " (" + progress.site() + ")"),
                     progress.version(),
                     Table.formatConstant(progress.sales()).replace('_', ' '),
                     progress.role() + (progress.voting() ? "" : " (not voting)"),

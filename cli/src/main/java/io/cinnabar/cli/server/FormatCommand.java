@@ -2,6 +2,8 @@ package io.cinnabar.cli.server;
 
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.SiteLayout;
+import io.cinnabar.protocol.admin.SiteWarnings;
 import io.cinnabar.server.config.ClusterFormatter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -32,13 +34,32 @@ public class FormatCommand implements Callable<Integer> {
             description = "1, 3, 5 or 7 addresses. Each replica also uses the next two ports.")
     List<String> addresses;
 
+    @Option(
+            names = "--sites",
+            paramLabel = "NAME",
+            split = ",",
+            description = "The data centre of each replica, in the order of --replicas.")
+    List<String> siteNames = List.of();
+
+    @Option(
+            names = "--preferred-sites",
+            paramLabel = "NAME",
+            split = ",",
+            description = "The sites that should have the leader, the best first.")
+    List<String> preferredSiteNames = List.of();
+
     @Option(names = "--tls", description = "Use TLS and tokens even on loopback. Other addresses always do.")
     boolean isTlsForced;
 
     @Override
     public Integer call() throws IOException {
+        SiteLayout sites = new SiteLayout(siteNames, preferredSiteNames);
         ClusterConfiguration cluster = ClusterFormatter.format(
-                directory, addresses.stream().map(ReplicaAddress::parse).toList(), isTlsForced, getInitialState());
+                directory,
+                addresses.stream().map(ReplicaAddress::parse).toList(),
+                sites,
+                isTlsForced,
+                getInitialState());
         PrintWriter out = spec.commandLine().getOut();
         out.printf("Created cluster %s. Move each directory to its machine, and run there:%n", cluster.clusterId());
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
@@ -46,6 +67,8 @@ public class FormatCommand implements Callable<Integer> {
                     "  cinnabar start %s    # %s%n",
                     ClusterFormatter.resolveReplicaDirectory(directory, replicaId), cluster.getAddress(replicaId));
         }
+        SiteWarnings.findWarning(sites.names(), cluster.getReplicaCount())
+                .ifPresent(warning -> spec.commandLine().getErr().println("warning: " + warning));
         out.flush();
         return 0;
     }

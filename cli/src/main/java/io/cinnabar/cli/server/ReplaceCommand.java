@@ -5,6 +5,7 @@ import io.cinnabar.server.config.ReplicaReplacer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,12 +28,16 @@ public final class ReplaceCommand implements Callable<Integer> {
     @Option(names = "--address", paramLabel = "HOST:PORT", required = true, description = "Its old or a new address.")
     String address;
 
+    @Option(names = "--site", paramLabel = "NAME", description = "Its new site. Default: that of the lost replica.")
+    @Nullable
+    String siteName;
+
     @Option(names = "--output", paramLabel = "DIRECTORY", required = true, description = "The directory to create.")
     Path outputDirectory;
 
     @Override
     public Integer call() throws IOException {
-        ReplicaReplacer.replace(directory, replicaId, ReplicaAddress.parse(address), outputDirectory);
+        ReplicaReplacer.replace(directory, replicaId, ReplicaAddress.parse(address), siteName, outputDirectory);
         spec.commandLine()
                 .getOut()
                 .printf(

@@ -6,6 +6,7 @@ import io.cinnabar.cli.logging.LogFormat;
 import io.cinnabar.cli.logging.LogLayout;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.Site;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.inventory.InventoryStateMachine;
@@ -57,6 +58,16 @@ public final class StartCommand implements Callable<Integer> {
 
     @Option(names = "--generation", description = "Set by `cinnabar replace`. Machines of a lower one are refused.")
     long generation;
+
+    @Option(names = "--site", paramLabel = "NAME", description = "This replica's data centre.")
+    String siteName = "";
+
+    @Option(
+            names = "--preferred-sites",
+            paramLabel = "NAME",
+            split = ",",
+            description = "The sites that should have the leader, the best first.")
+    List<String> preferredSiteNames = List.of();
 
     @Option(names = "--workers", description = "Threads that execute commands.")
     int workerCount = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -208,6 +219,9 @@ public final class StartCommand implements Callable<Integer> {
                 ReplicaSettings.create(scheduler, workerCount, route, checkpointLogBytes, logRetentionBytes)
                         .withPurgeMillis(TimeUnit.MINUTES.toMillis(purgeIntervalMinutes)),
                 stateMemoryBytes,
-                new RollbackSettings(new RuntimeDirectory(runtimeDirectory), assumesRollback));
+                new RollbackSettings(new RuntimeDirectory(runtimeDirectory), assumesRollback),
+                Site.create(
+                        siteName.strip(),
+                        preferredSiteNames.stream().map(String::strip).toList()));
     }
 }

@@ -3,6 +3,7 @@ package io.cinnabar.cli.verify;
 import io.cinnabar.cli.bench.Quantities;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.localcluster.LocalClusterOptions;
+import io.cinnabar.localcluster.SiteNetwork;
 import io.cinnabar.verification.faults.FaultRun;
 import io.cinnabar.verification.faults.history.Findings;
 import java.io.IOException;
@@ -58,6 +59,11 @@ final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--port", description = "The first replica's client port; 0 for free ports.")
     private int basePort;
 
+    @Option(
+            names = "--sites",
+            description = "Spread the local cluster over three distant sites, and fail whole sites too.")
+    private boolean hasSites;
+
     @Option(names = "--tls", description = "Use TLS in the local cluster.")
     private boolean isTlsEnabled;
 
@@ -93,6 +99,7 @@ final class FaultsCommand implements Callable<Integer> {
                         .withDirectory(directory)
                         .withDiskBytes(diskBytes)
                         .withBasePort(basePort)
+                        .withSites(hasSites ? SiteNetwork.createStandard(replicaCount) : null)
                         .withTls(isTlsEnabled))
                 : run.runOnRemoteCluster(ClientSettings.load(clientFile));
         findings.getCounters().forEach((name, value) -> output.printf(Locale.ROOT, "%-30s %,12d%n", name, value));

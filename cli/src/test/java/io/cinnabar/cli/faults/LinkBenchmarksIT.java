@@ -41,6 +41,15 @@ class LinkBenchmarksIT {
     }
 
     @Test
+    void sitesDelaysCommitsAndReturnsTheLeader() throws Exception {
+        JsonNode report = runBenchmark("sites --outage=4s --near-round-trip=20ms");
+
+        assertThat(report.get("steady_p50_ms").asDouble()).isGreaterThan(20);
+        assertThat(report.get("log_copies_into_b").asDouble()).isPositive();
+        assertThat(report.get("elections").asLong()).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
     void burstDoublesTheLoadForAThirdOfTheTime() throws Exception {
         JsonNode report = runBenchmark("burst --repeat=1");
 

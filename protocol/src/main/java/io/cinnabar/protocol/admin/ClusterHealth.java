@@ -37,6 +37,9 @@ public record ClusterHealth(
         if (statuses.size() < replicaCount && sales != SalesState.UNREACHABLE) {
             warnings.add("Only %d of %d replicas answer.".formatted(statuses.size(), replicaCount));
         }
+        SiteWarnings.findWarning(
+                        statuses.stream().map(status -> status.health().site()).toList(), replicaCount)
+                .ifPresent(warnings::add);
         List<Integer> staleIds = statuses.stream()
                 .filter(status -> status.health().isStale())
                 .map(ReplicaStatus::replicaId)

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param fullPartitionCount the partitions that refuse to grow because free blocks take the memory, here or on a peer
  * @param warnings sentences of its components on what needs an operator
  * @param formatVersions from its cluster version to the last version of its release
+ * @param site the name of its site; empty if it has none
  */
 public record ReplicaHealth(
         SalesState sales,
@@ -34,7 +35,8 @@ public record ReplicaHealth(
         boolean isAtMemoryLimit,
         int fullPartitionCount,
         List<String> warnings,
-        VersionRange formatVersions) {
+        VersionRange formatVersions,
+        String site) {
     public static final long NO_CERTIFICATE = Long.MAX_VALUE;
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
@@ -57,7 +59,8 @@ public record ReplicaHealth(
                 false,
                 0,
                 List.of(),
-                SoftwareVersion.FORMAT_VERSIONS);
+                SoftwareVersion.FORMAT_VERSIONS,
+                "");
     }
 
     /** Returns null without TLS. */
@@ -78,10 +81,12 @@ public record ReplicaHealth(
         List<String> warnings = List.of();
         // The status of release 0.2.0 ends here.
         VersionRange formatVersions = new VersionRange(6, 6);
+        String site = "";
         if (reader.getRemaining() > 0) {
             warnings = reader.readList(ByteReader::readString);
             sales = reader.readBoolean() ? SalesState.CLOCK_UNSYNCHRONIZED : sales;
             formatVersions = VersionRange.decode(reader);
+            site = reader.readString();
         }
         return new ReplicaHealth(
                 sales,
@@ -94,7 +99,8 @@ public record ReplicaHealth(
                 isAtMemoryLimit,
                 fullPartitionCount,
                 warnings,
-                formatVersions);
+                formatVersions,
+                site);
     }
 
     void encode(ByteWriter writer) {
@@ -105,5 +111,6 @@ public record ReplicaHealth(
         writer.writeList(warnings, (warning, output) -> output.writeString(warning));
         writer.writeBoolean(sales == SalesState.CLOCK_UNSYNCHRONIZED);
         formatVersions.encode(writer);
+        writer.writeString(site);
     }
 }

@@ -9,8 +9,9 @@ import java.util.UUID;
  * Accepts a client's connection.
  *
  * @param members the HOST:PORT on which each replica accepts clients; element 0 is replica 1
+ * @param site that of the answering replica; empty if it has none
  */
-public record Welcome(UUID clusterId, int replicaId, Role role, ServingState state, List<String> members) {
+public record Welcome(UUID clusterId, int replicaId, Role role, ServingState state, List<String> members, String site) {
     /** By wire code. Clients of 0.1.x reject any other code, so {@link Role#DETAILS} is announced as {@link Role#READ}. */
     private static final Role[] ANNOUNCED_ROLES = {Role.READ, Role.SELL, Role.ADMIN};
 
@@ -26,7 +27,9 @@ public record Welcome(UUID clusterId, int replicaId, Role role, ServingState sta
                 reader.readUnsignedByte(),
                 reader.readEnum(ANNOUNCED_ROLES),
                 ServingState.decode(reader),
-                reader.readList(ByteReader::readString));
+                reader.readList(ByteReader::readString),
+                // The welcome of release 0.2.0 ends before the site.
+                reader.getRemaining() > 0 ? reader.readString() : "");
     }
 
     public byte[] encode() {
@@ -36,6 +39,6 @@ public record Welcome(UUID clusterId, int replicaId, Role role, ServingState sta
                 .writeByte(replicaId)
                 .writeByte(List.of(ANNOUNCED_ROLES).indexOf(role));
         state.encode(writer).writeList(members, (member, target) -> target.writeString(member));
-        return writer.finish();
+        return writer.writeString(site).finish();
     }
 }

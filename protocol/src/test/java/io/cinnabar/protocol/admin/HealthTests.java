@@ -76,7 +76,8 @@ class HealthTests {
                 false,
                 0,
                 List.of("The link is slow."),
-                SoftwareVersion.FORMAT_VERSIONS);
+                SoftwareVersion.FORMAT_VERSIONS,
+                "");
         ByteWriter writer = new ByteWriter();
         createStatus(1, health, List.of()).encode(writer);
         ReplicaStatus decoded = ReplicaStatus.decode(new ByteReader(writer.finish()));
@@ -183,7 +184,8 @@ class HealthTests {
                 isAtMemoryLimit,
                 0,
                 List.of(),
-                SoftwareVersion.FORMAT_VERSIONS);
+                SoftwareVersion.FORMAT_VERSIONS,
+                "");
     }
 
     private static List<String> listWarnings(Duration validity) {
@@ -210,7 +212,8 @@ class HealthTests {
                         false,
                         0,
                         List.of(),
-                        SoftwareVersion.FORMAT_VERSIONS),
+                        SoftwareVersion.FORMAT_VERSIONS,
+                        ""),
                 List.of());
     }
 

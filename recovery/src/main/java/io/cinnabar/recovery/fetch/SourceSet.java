@@ -3,28 +3,41 @@ package io.cinnabar.recovery.fetch;
 import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The peers of a replica, and the choice among them. Confined to the core thread. */
 public final class SourceSet {
     /** A request times out at this multiple of the fastest source's response time. */
     private static final int TIMEOUT_FACTOR = 4;
 
-    private final int replicaId;
+    /** Sources of this site that have had no request for this long cannot serve the work that is left. */
+    private static final long MAX_LOCAL_IDLE_NANOS = 200_000_000;
+
+    private final Topology topology;
     private final List<Source> sources = new ArrayList<>();
+    private @Nullable FetchSchedule schedule;
+    private long localWorkNanos;
     private long highestTerm;
     private long entryBytes = LogEntry.HEADER_BYTES;
 
-    public SourceSet(int replicaId, int replicaCount) {
-        this.replicaId = replicaId;
-        for (int peerId = 1; peerId <= replicaCount; peerId++) {
-            if (peerId != replicaId) {
-                sources.add(new Source(peerId));
-            }
-        }
+    public SourceSet(Topology topology) {
+        this.topology = topology;
+        topology.streamPeerIds().forEach(peerId -> sources.add(new Source(peerId)));
+    }
+
+    /** Lets remote sources help whenever those of this site are too slow for {@code expectedBytes}. */
+    public void startSchedule(long expectedBytes, long nowNanos) {
+        schedule = new FetchSchedule(nowNanos, countReceivedBytes(), expectedBytes);
+        localWorkNanos = nowNanos;
+    }
+
+    private long countReceivedBytes() {
+        return sources.stream().mapToLong(Source::getReceivedBytes).sum();
     }
 
     public List<Source> getAll() {
@@ -32,7 +45,7 @@ public final class SourceSet {
     }
 
     public Source get(int peerId) {
-        return sources.get(peerId < replicaId ? peerId - 1 : peerId - 2);
+        return sources.get(peerId < topology.getReplicaId() ? peerId - 1 : peerId - 2);
     }
 
     public void setStatus(int peerId, StatusResponse status, long nowNanos) {
@@ -119,19 +132,41 @@ public final class SourceSet {
         return bestNanos;
     }
 
-    /** Returns the sources that may take another request: the least utilized first, then those that have sent least. */
+    /**
+     * Returns the sources that may take another request: those of this site first, then the least utilized, then those that
+     * have sent least. Remote ones are omitted while this site works and keeps the schedule.
+     */
     List<Source> listCandidates(long nowNanos) {
         List<Source> candidates = new ArrayList<>();
+        boolean hasLocalSource = false;
         for (Source source : sources) {
-            if (source.isAvailable(nowNanos) && source.getUtilization() < 1) {
-                candidates.add(source);
+            if (source.isAvailable(nowNanos)) {
+                hasLocalSource |= !isRemote(source);
+                localWorkNanos = !isRemote(source) && source.getUtilization() > 0 ? nowNanos : localWorkNanos;
+                if (source.getUtilization() < 1) {
+                    candidates.add(source);
+                }
             }
         }
-        candidates.sort(SourceSet::compareLoad);
+        if (hasLocalSource
+                && schedule != null
+                && nowNanos - localWorkNanos < MAX_LOCAL_IDLE_NANOS
+                && candidates.stream().anyMatch(this::isRemote)
+                && !schedule.isBehind(countReceivedBytes(), nowNanos)) {
+            candidates.removeIf(this::isRemote);
+        }
+        candidates.sort(this::compareSources);
         return candidates;
     }
 
-    private static int compareLoad(Source first, Source second) {
+    private boolean isRemote(Source source) {
+        return topology.isRemote(source.getPeerId());
+    }
+
+    private int compareSources(Source first, Source second) {
+        if (isRemote(first) != isRemote(second)) {
+            return isRemote(first) ? 1 : -1;
+        }
         int order = Double.compare(first.getUtilization(), second.getUtilization());
         return order != 0 ? order : Long.compare(first.getReceivedBytes(), second.getReceivedBytes());
     }

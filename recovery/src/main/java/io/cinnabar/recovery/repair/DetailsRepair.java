@@ -66,7 +66,7 @@ public final class DetailsRepair {
         this.context = context;
         this.effects = effects;
         details = context.host().getDetails();
-        sources = new SourceSet(context.replicaId(), context.replicaCount());
+        sources = new SourceSet(context.topology());
         probe = new PeerProbe(context, sources);
         probe.startRound();
         scheduler = new FetchScheduler(context, sources, (_, _) -> {});

@@ -2,6 +2,8 @@ package io.cinnabar.recovery.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.cluster.Site;
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.recovery.RecoveryContext;
@@ -21,9 +23,11 @@ class LogPullerTests {
     private static final int LAST_INDEX = 2000;
 
     private final RecoverySettings settings = RecoverySettings.create(RouteChoice.REPLAY, CHUNK_BYTES);
-    private final SourceSet sources = new SourceSet(1, 3);
+    private final SourceSet sources = new SourceSet(new Topology(1, 3, Site.NONE));
     private final LogPuller puller = new LogPuller(
-            new RecoveryContext(1, 3, settings, null, null, null, null, null, null, () -> 0, 0, () -> 0), sources);
+            new RecoveryContext(
+                    new Topology(1, 3, Site.NONE), settings, null, null, null, null, null, null, () -> 0, 0, () -> 0),
+            sources);
 
     /** The reported mean entry size is that of a quiet period, so each stripe is cut short many times. */
     @Test

@@ -1,6 +1,7 @@
 package io.cinnabar.replica.payload;
 
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -8,18 +9,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a proposal to many peers so that no path has to carry the whole log. A peer gets it directly while the window
  * of that path is open, and otherwise from the direct recipient with the least backlog toward it, if that
- * avoids the queue. Each peer still receives one copy, so a needless relay costs only a hop. Confined to the core thread.
+ * avoids the queue. Each peer still receives one copy, so a needless relay costs only a hop. A remote site counts as one
+ * peer, its {@link SiteGateways gateway}. Confined to the core thread.
  */
 public final class PayloadDistributor {
     private final int replicaCount;
     private final PeerTransport transport;
     private final LongSupplier nanoClock;
+    private final SiteGateways gateways;
 
     /** Sorted by peer id. */
     private final List<PayloadPath> paths = new ArrayList<>();
@@ -27,36 +29,38 @@ public final class PayloadDistributor {
     /** What the next tick reports to each peer, without the loads. */
     private final Map<Integer, PathReport> dueReportsByPeerId = new HashMap<>();
 
-    public PayloadDistributor(int replicaId, int replicaCount, PeerTransport transport, LongSupplier nanoClock) {
-        this.replicaCount = replicaCount;
+    public PayloadDistributor(Topology topology, PeerTransport transport, LongSupplier nanoClock) {
+        replicaCount = topology.getReplicaCount();
+        gateways = new SiteGateways(topology);
         this.transport = transport;
         this.nanoClock = nanoClock;
-        IntStream.rangeClosed(1, replicaCount)
-                .filter(peerId -> peerId != replicaId)
-                .forEach(peerId -> paths.add(new PayloadPath(peerId, replicaCount)));
+        topology.streamPeerIds().forEach(peerId -> paths.add(new PayloadPath(peerId, replicaCount)));
     }
 
     public void distribute(Proposal proposal, IntPredicate isRecipient) {
         List<PayloadPath> direct = new ArrayList<>();
         List<PayloadPath> closed = new ArrayList<>();
-        for (PayloadPath path : paths) {
-            if (isRecipient.test(path.peerId)) {
-                (path.isOpen() ? direct : closed).add(path);
-            }
+        int[] relayMasks = new int[replicaCount + 1];
+        for (PayloadPath path : gateways.selectPaths(paths, isRecipient, relayMasks)) {
+            (path.isOpen() ? direct : closed).add(path);
         }
         // One copy must leave in any case, and takes the shortest queue.
         closed.sort((first, second) -> Integer.compare(first.getBacklogBytes(), second.getBacklogBytes()));
-        int[] relayMasks = new int[replicaCount + 1];
         for (PayloadPath target : closed) {
             PayloadPath relay = chooseRelay(direct, target);
             if (relay == null) {
                 direct.add(target);
             } else {
-                relayMasks[relay.peerId] |= 1 << target.peerId;
+                relayMasks[relay.peerId] |= (1 << target.peerId) | relayMasks[target.peerId];
                 relay.addRelayBacklog(target.peerId, proposal.payload().length);
             }
         }
         direct.forEach(path -> send(path, proposal, relayMasks[path.peerId]));
+    }
+
+    /** Returns whether a payload that is not distributed crosses to some site more than once. */
+    public boolean hasSharedRemoteSite() {
+        return gateways.hasSharedRemoteSite();
     }
 
     /** Relays the proposal as its sender asks, and acknowledges it at the next tick. */
@@ -121,10 +125,13 @@ public final class PayloadDistributor {
     }
 
     private void sendToRelayTargets(SharedProposal message) {
-        for (PayloadPath path : paths) {
-            if ((message.relayMask() & (1 << path.peerId)) != 0) {
-                send(path, message.proposal(), 0);
-            }
+        if (message.relayMask() == 0) {
+            return;
+        }
+        int[] relayMasks = new int[replicaCount + 1];
+        IntPredicate isTarget = peerId -> (message.relayMask() & (1 << peerId)) != 0;
+        for (PayloadPath path : gateways.selectPaths(paths, isTarget, relayMasks)) {
+            send(path, message.proposal(), relayMasks[path.peerId]);
         }
     }
 

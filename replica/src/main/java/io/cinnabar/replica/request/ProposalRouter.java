@@ -42,7 +42,7 @@ public final class ProposalRouter {
     private static final int LEADER_SHARING_DIVISOR = 8;
 
     /**
-     * While a follower lags, it shares payloads down to this length, which includes the probe of a keyed sale. The headers
+     * While a follower lags, or a remote site has several replicas, it shares payloads down to this length, which includes the probe of a keyed sale. The headers
      * of shorter ones would outweigh them.
      */
     private static final int MIN_RELAYED_BYTES = 96;
@@ -190,7 +190,9 @@ public final class ProposalRouter {
         }
         int minSharedBytes = Math.min(
                 sharedPayloadBytes / LEADER_SHARING_DIVISOR,
-                followerLag.hasLaggedRecently() ? MIN_RELAYED_BYTES : Integer.MAX_VALUE);
+                followerLag.hasLaggedRecently() || payloads.getDistributor().hasSharedRemoteSite()
+                        ? MIN_RELAYED_BYTES
+                        : Integer.MAX_VALUE);
         for (Proposal next; (next = queue.peek()) != null; ) {
             int entryVersion = EntryFormats.getVersion(next.type(), next.payload());
             if (entryVersion != EntryFormats.NO_VERSION && entryVersion != getFormatVersion()) {

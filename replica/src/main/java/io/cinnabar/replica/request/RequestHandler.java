@@ -30,6 +30,11 @@ public interface RequestHandler {
         return false;
     }
 
+    /** Returns an empty name for a replica without a site. */
+    default String getSiteName() {
+        return "";
+    }
+
     boolean isLeader();
 
     /** See {@link io.cinnabar.protocol.wire.ReplicaLoad#isLogRateHigh}. */

@@ -101,7 +101,8 @@ public final class HealthMonitor {
      *
      * @param hasWholeState whether the replica lacks no part of the state, and has no gap in its log
      */
-    public ReplicaHealth getHealth(boolean hasWholeState, List<String> warnings, VersionRange formatVersions) {
+    public ReplicaHealth getHealth(
+            boolean hasWholeState, List<String> warnings, VersionRange formatVersions, String siteName) {
         return new ReplicaHealth(
                 computeSalesState(),
                 hasWholeState && !isDiskStalled,
@@ -113,7 +114,8 @@ public final class HealthMonitor {
                 memory.isLocallyFull(),
                 memory.countFullPartitions(),
                 warnings,
-                formatVersions);
+                formatVersions,
+                siteName);
     }
 
     /** Every replica names its own clock, so the cluster's status lists them all. */

@@ -1,5 +1,6 @@
 package io.cinnabar.replica.status;
 
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.consensus.FollowerStatus;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.VotingState;
@@ -14,6 +15,7 @@ public final class LeadershipMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipMonitor.class);
 
     private final Raft raft;
+    private final Topology topology;
     private final ReplicaObserver observer;
     private final long leaderlessNanos;
     private long leaderTerm;
@@ -21,7 +23,8 @@ public final class LeadershipMonitor {
     private int leaderChangeCount;
     private @Nullable VotingState votingState;
 
-    public LeadershipMonitor(Raft raft, ReplicaObserver observer, long leaderlessNanos) {
+    public LeadershipMonitor(Raft raft, Topology topology, ReplicaObserver observer, long leaderlessNanos) {
+        this.topology = topology;
         this.observer = observer;
         this.raft = raft;
         this.leaderlessNanos = leaderlessNanos;
@@ -62,7 +65,7 @@ public final class LeadershipMonitor {
     }
 
     /**
-     * Starts a transfer to {@code targetId}, or if that is 0 to the most recent voter, preferring one without a gap. Returns
+     * Starts a transfer to {@code targetId}, or if that is 0 to the most recent voter, preferring one without a gap, and then the best site. Returns
      * whether it started.
      */
     public boolean transferLeadership(int targetId) {
@@ -70,6 +73,8 @@ public final class LeadershipMonitor {
                 .filter(follower -> follower.isActive() && follower.isVoting() && follower.isReplicating())
                 .filter(follower -> targetId == Raft.NO_REPLICA || follower.replicaId() == targetId)
                 .max(Comparator.comparing((FollowerStatus follower) -> !follower.hasGap())
+                        .thenComparingInt(follower ->
+                                -topology.getSite(follower.replicaId()).leaderRank())
                         .thenComparingLong(FollowerStatus::matchIndex))
                 .map(follower -> raft.transferLeadership(follower.replicaId()))
                 .orElse(false);

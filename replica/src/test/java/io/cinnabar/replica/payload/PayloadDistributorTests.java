@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.Site;
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Bytes;
@@ -29,7 +31,8 @@ class PayloadDistributorTests implements PeerTransport {
     private final List<Hop> hops = new ArrayList<>();
     private final List<PathReport> reports = new ArrayList<>();
     private long nowNanos;
-    private final PayloadDistributor distributor = new PayloadDistributor(1, REPLICA_COUNT, this, () -> nowNanos);
+    private final PayloadDistributor distributor =
+            new PayloadDistributor(new Topology(1, REPLICA_COUNT, Site.NONE), this, () -> nowNanos);
 
     @Test
     void proposalGoesDirectlyWhileNoPathHasAQueue() {

@@ -3,6 +3,8 @@ package io.cinnabar.replica.payload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.Site;
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.Bytes;
@@ -21,11 +23,14 @@ class PayloadResolverTests implements PeerTransport {
     private final List<byte[]> deliveredPayloads = new ArrayList<>();
     private final List<Long> fetchedIndexes = new ArrayList<>();
     private final PayloadResolver leader = new PayloadResolver(
-            MAX_CACHE_BYTES, this, new PayloadDistributor(LEADER_ID, 3, this, () -> 0), (_, _) -> {});
+            MAX_CACHE_BYTES,
+            this,
+            new PayloadDistributor(new Topology(LEADER_ID, 3, Site.NONE), this, () -> 0),
+            (_, _) -> {});
     private final PayloadResolver follower = new PayloadResolver(
             MAX_CACHE_BYTES,
             this,
-            new PayloadDistributor(FOLLOWER_ID, 3, this, () -> 0),
+            new PayloadDistributor(new Topology(FOLLOWER_ID, 3, Site.NONE), this, () -> 0),
             (request, _) -> request.entries().forEach(entry -> deliveredPayloads.add(entry.payload())));
 
     @Test

@@ -2,6 +2,7 @@ package io.cinnabar.server.config;
 
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.SiteLayout;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.server.security.TlsMarker;
@@ -40,7 +41,20 @@ public final class ClusterFormatter {
     public static ClusterConfiguration format(
             Path directory, List<ReplicaAddress> addresses, boolean forceTls, @Nullable InitialState initialState)
             throws IOException {
+        return format(directory, addresses, SiteLayout.NONE, forceTls, initialState);
+    }
+
+    /** Also gives each replica its site. */
+    public static ClusterConfiguration format(
+            Path directory,
+            List<ReplicaAddress> addresses,
+            SiteLayout sites,
+            boolean forceTls,
+            @Nullable InitialState initialState)
+            throws IOException {
         ClusterConfiguration cluster = new ClusterConfiguration(UUID.randomUUID(), addresses);
+        sites.requireReplicaCount(cluster.getReplicaCount());
+        sites.requireKnownPreferredNames();
         cluster.requireDisjointPorts();
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
             requireAbsent(resolveReplicaDirectory(directory, replicaId));
@@ -59,9 +73,14 @@ public final class ClusterFormatter {
                 initialState.write(replicaId, dataDirectory);
             }
         }
+        SiteFile.write(directory, sites);
         // These come last, so that no replica of an interrupted restore can start without its state.
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
-            writeConfiguration(resolveReplicaDirectory(directory, replicaId), cluster, replicaId, "");
+            writeConfiguration(
+                    resolveReplicaDirectory(directory, replicaId),
+                    cluster,
+                    replicaId,
+                    SiteFile.formatReplicaSettings(sites, replicaId));
         }
         return cluster;
     }

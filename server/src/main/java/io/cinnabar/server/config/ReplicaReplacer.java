@@ -3,6 +3,7 @@ package io.cinnabar.server.config;
 import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.SiteLayout;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.transport.security.FormerTokensMarker;
 import io.cinnabar.transport.security.PrivateFiles;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares the successor of a lost replica. Its directory has no data, so it recovers from its peers before it votes,
@@ -26,14 +28,39 @@ public final class ReplicaReplacer {
     /** Creates {@code outputDirectory}, and records {@code address} in the settings in {@code clusterDirectory}. */
     public static void replace(Path clusterDirectory, int replicaId, ReplicaAddress address, Path outputDirectory)
             throws IOException {
+        replace(clusterDirectory, replicaId, address, null, outputDirectory);
+    }
+
+    /** May also move the replica to another site.
+     *
+     * @param siteName that of the successor, or null for the site of its predecessor */
+    public static void replace(
+            Path clusterDirectory,
+            int replicaId,
+            ReplicaAddress address,
+            @Nullable String siteName,
+            Path outputDirectory)
+            throws IOException {
         ClusterLock.runLocked(
-                clusterDirectory, () -> createSuccessor(clusterDirectory, replicaId, address, outputDirectory));
+                clusterDirectory,
+                () -> createSuccessor(clusterDirectory, replicaId, address, siteName, outputDirectory));
     }
 
     private static void createSuccessor(
-            Path clusterDirectory, int replicaId, ReplicaAddress address, Path outputDirectory) throws IOException {
+            Path clusterDirectory,
+            int replicaId,
+            ReplicaAddress address,
+            @Nullable String siteName,
+            Path outputDirectory)
+            throws IOException {
         ClusterConfiguration cluster = ClusterFile.read(clusterDirectory).withAddress(replicaId, address);
         cluster.requireDisjointPorts();
+        SiteLayout sites = SiteFile.read(clusterDirectory, cluster.getReplicaCount());
+        if (siteName != null && sites.isEmpty()) {
+            throw new IllegalArgumentException("site=%s needs the sites of all replicas in file=%s"
+                    .formatted(siteName, clusterDirectory.resolve(SiteFile.NAME)));
+        }
+        sites = siteName == null ? sites : sites.withSite(replicaId, siteName);
         CredentialIssuer issuer = new CredentialIssuer(clusterDirectory, cluster);
         boolean needsTls = SecurityFiles.hasCredentials(clusterDirectory) || !ServerSecurity.isLoopback(address.host());
         if (needsTls && !issuer.hasAuthority()) {
@@ -52,7 +79,9 @@ public final class ReplicaReplacer {
         if (FormerTokensMarker.isPresent(clusterDirectory)) {
             FormerTokensMarker.create(outputDirectory.resolve(ClusterFormatter.SECURITY_DIRECTORY));
         }
-        ClusterFormatter.writeConfiguration(outputDirectory, cluster, replicaId, generationLine);
+        ClusterFormatter.writeConfiguration(
+                outputDirectory, cluster, replicaId, generationLine + SiteFile.formatReplicaSettings(sites, replicaId));
+        SiteFile.write(clusterDirectory, sites);
         ClusterFile.write(clusterDirectory, cluster);
         for (Path file : findFiles(clusterDirectory, "(cinnabar|client(-.+)?)\\.properties")) {
             String content = SettingsFiles.readText(file);

@@ -2,6 +2,7 @@ package io.cinnabar.server.config;
 
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.Site;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.net.InetSocketAddress;
@@ -27,7 +28,8 @@ public record ServerConfiguration(
         Map<Integer, InetSocketAddress> dialAddresses,
         ReplicaSettings settings,
         long stateMemoryBytes,
-        RollbackSettings rollback) {
+        RollbackSettings rollback,
+        Site site) {
     public static final long DERIVED_FROM_MACHINE = 0;
 
     public ServerConfiguration {
@@ -58,7 +60,8 @@ public record ServerConfiguration(
                 dialAddresses,
                 settings,
                 stateMemoryBytes,
-                RollbackSettings.DEFAULT);
+                RollbackSettings.DEFAULT,
+                Site.NONE);
     }
 
     public DirectoryIdentity getIdentity() {

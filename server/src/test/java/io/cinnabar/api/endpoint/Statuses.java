@@ -23,7 +23,8 @@ final class Statuses {
                 false,
                 0,
                 List.of(),
-                SoftwareVersion.FORMAT_VERSIONS);
+                SoftwareVersion.FORMAT_VERSIONS,
+                "");
     }
 
     static ReplicaStatus createStatus(int replicaId, boolean isVoting, ReplicaHealth health) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.Site;
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.RaftMessage;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
@@ -216,13 +218,16 @@ class ProposalRouterTests implements PeerTransport {
 
     private PayloadResolver createResolver(int replicaId) {
         return new PayloadResolver(
-                Long.MAX_VALUE, this, new PayloadDistributor(replicaId, REPLICA_COUNT, this, () -> 0), (_, _) -> {});
+                Long.MAX_VALUE,
+                this,
+                new PayloadDistributor(new Topology(replicaId, REPLICA_COUNT, Site.NONE), this, () -> 0),
+                (_, _) -> {});
     }
 
     private ProposalRouter createRouter(Raft raft, int replicaId, int replicaCount, PayloadResolver payloads) {
         DirectoryIdentity identity = new DirectoryIdentity(new UUID(1, 2), replicaId, replicaCount);
         ReplicaEnvironment environment =
-                new ReplicaEnvironment(identity, null, null, this, null, () -> 0, () -> 0, 0, 1, version);
+                new ReplicaEnvironment(identity, Site.NONE, null, null, this, null, () -> 0, () -> 0, 0, 1, version);
         return new ProposalRouter(environment, RequestSettings.DEFAULT, raft, payloads, new LatencyMonitor());
     }
 

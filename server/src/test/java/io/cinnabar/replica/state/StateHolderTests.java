@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.Site;
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.SchedulerKind;
@@ -204,6 +205,7 @@ class StateHolderTests implements PeerTransport {
         Executor executor = tasks::add;
         ReplicaEnvironment environment = new ReplicaEnvironment(
                 new DirectoryIdentity(new UUID(1, 2), 1, 1),
+                Site.NONE,
                 InventoryStateMachine::create,
                 fileSystem,
                 this,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.Site;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.replica.ReplicaSettings;
@@ -60,7 +61,8 @@ final class ListenAddressesTests {
                 Map.of(),
                 ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 1, RouteChoice.AUTO, 1 << 20, 1 << 30),
                 ServerConfiguration.DERIVED_FROM_MACHINE,
-                RollbackSettings.DEFAULT);
+                RollbackSettings.DEFAULT,
+                Site.NONE);
         return ListenAddresses.chooseAddress(configuration, isTlsEnabled, LOOPBACK_HOSTS::contains);
     }
 }

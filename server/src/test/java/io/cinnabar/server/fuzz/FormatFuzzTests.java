@@ -72,7 +72,7 @@ class FormatFuzzTests {
                         PeerHello::decode),
                 new Format(
                         "Welcome",
-                        new Welcome(CLUSTER_ID, 1, Role.SELL, state, List.of("a:1", "b:2")).encode(),
+                        new Welcome(CLUSTER_ID, 1, Role.SELL, state, List.of("a:1", "b:2"), "east").encode(),
                         Welcome::decode),
                 new Format(
                         "ConnectionError",

@@ -60,7 +60,8 @@ public final class Samples {
                     true,
                     15,
                     List.of("A warning."),
-                    SoftwareVersion.FORMAT_VERSIONS));
+                    SoftwareVersion.FORMAT_VERSIONS,
+                    "east"));
 
     public static final DepartureDefinition DEFINITION = new DepartureDefinition(
             new DepartureId("T1", LocalDate.of(2030, 1, 1)),

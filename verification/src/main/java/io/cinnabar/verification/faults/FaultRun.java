@@ -3,10 +3,12 @@ package io.cinnabar.verification.faults;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.localcluster.LocalClusterOptions;
+import io.cinnabar.localcluster.SiteNetwork;
 import io.cinnabar.verification.faults.history.Findings;
 import io.cinnabar.verification.faults.history.Promise;
 import io.cinnabar.verification.faults.injection.FaultCluster;
 import io.cinnabar.verification.faults.injection.FaultSchedule;
+import io.cinnabar.verification.faults.injection.SiteFaults;
 import io.cinnabar.verification.faults.workload.CheckedLoad;
 import io.cinnabar.verification.faults.workload.ClusterMonitor;
 import io.cinnabar.verification.faults.workload.Polling;
@@ -16,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of checked load. It ends early at the first violation.
@@ -35,13 +38,27 @@ public record FaultRun(Duration duration, long seed, int requestsPerSecond, Cons
                         cluster.getClientSettings(),
                         cluster.getMonitor(),
                         findings,
-                        load -> new FaultSchedule(cluster, load, seed, findings, eventLog)::injectNextFault);
+                        load -> createFaultStep(cluster, options.sites(), load, findings));
             } catch (Polling.NoProgressException e) {
                 reportStall(e, cluster.getMonitor(), findings);
             }
             cluster.checkExitStatuses();
         }
         return findings;
+    }
+
+    /** With sites, a fault of a whole site precedes each other fault. */
+    private Runnable createFaultStep(
+            FaultCluster cluster, @Nullable SiteNetwork sites, CheckedLoad load, Findings findings) {
+        FaultSchedule schedule = new FaultSchedule(cluster, load, seed, findings, eventLog);
+        if (sites == null) {
+            return schedule::injectNextFault;
+        }
+        SiteFaults siteFaults = new SiteFaults(cluster, sites, load, seed, findings);
+        return () -> {
+            siteFaults.injectNextFault();
+            schedule.injectNextFault();
+        };
     }
 
     /** Checks a running cluster and injects no faults. Those of others must last under a minute and end with the run. */

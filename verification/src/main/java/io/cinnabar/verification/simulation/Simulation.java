@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
     private static final List<Integer> REPLICA_COUNTS = List.of(3, 3, 3, 5, 5, 5, 5, 7);
 
+    /** One seed in this many spreads the replicas over sites. */
+    private static final int SITES_SEED_PERIOD = 4;
+
     /** Above the log's highest write rate, since no replica can catch up over a slower link. */
     private static final long FAULTLESS_BULK_BYTES_PER_SECOND = 1_000_000;
 
@@ -59,6 +62,9 @@ public final class Simulation {
                 context.drawElement(REPLICA_COUNTS),
                 () -> MachineProfile.draw(context),
                 hasUpgrade ? RollingUpgrade.OLD_RELEASE : SoftwareVersion.FORMAT_VERSIONS)) {
+            if (!hasUpgrade && seed % SITES_SEED_PERIOD == SITES_SEED_PERIOD - 1) {
+                cluster.drawSites();
+            }
             runCluster(cluster, hasUpgrade);
         } catch (Violation e) {
             violation = e;

@@ -26,6 +26,7 @@ import io.cinnabar.verification.simulation.cluster.SimulationContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A running simulated cluster for scripted tests. All invariants of the simulator are checked after every step. */
@@ -48,9 +49,15 @@ final class Scenario implements AutoCloseable {
     }
 
     Scenario(int replicaCount, TestProfile profile, long seed) {
+        this(replicaCount, profile, seed, _ -> {});
+    }
+
+    /** {@code networkSetup} precedes the first start. */
+    Scenario(int replicaCount, TestProfile profile, long seed, Consumer<SimulatedNetwork> networkSetup) {
         context = SimulationContext.create(seed, null);
         cluster = new SimulatedCluster(context, replicaCount, profile::build);
         network = cluster.getNetwork();
+        networkSetup.accept(network);
         startAll();
         checkProgress();
         execute(getLeader(), Workload.createLoadCommand(DEPARTURE));

@@ -37,7 +37,7 @@ public final class FaultCluster implements AutoCloseable {
         this.eventLog = eventLog;
         processes = LocalCluster.format(options.withPeerProxies(true));
         network = processes.getPeerNetwork().orElseThrow();
-        clientSettings = ClientSettings.load(processes.getClientPropertiesFile());
+        clientSettings = processes.placeClient(ClientSettings.load(processes.getClientPropertiesFile()));
         monitor = new ClusterMonitor(clientSettings, options.replicaCount(), findings);
     }
 
@@ -124,6 +124,11 @@ public final class FaultCluster implements AutoCloseable {
 
     public void releaseDiskSpace() {
         processes.getReplicas().forEach(replica -> replica.getLimitedDisk().ifPresent(LimitedDisk::releaseSpace));
+    }
+
+    public void separateReplicas(List<Integer> firstSide, List<Integer> secondSide) {
+        eventLog.accept("separate " + firstSide + " from " + secondSide);
+        network.blockBothWays(firstSide, secondSide);
     }
 
     public void eraseData(int replicaId) {

@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation.cluster;
 
+import io.cinnabar.cluster.SiteLayout;
 import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.ReplicaStatus;
@@ -52,6 +53,18 @@ public final class SimulatedCluster implements AutoCloseable {
                 original.createDuplicate(new GapChecker(context, List.of(), machines.size()), machines.size() + 1);
         endpoints.add(duplicate);
         return duplicate;
+    }
+
+    /** Gives each replica one of three sites at random, so a site may hold a majority. It precedes the first start. */
+    public void drawSites() {
+        List<String> siteNames = List.of("a", "b", "c");
+        List<Long> distanceNanos = siteNames.stream()
+                .map(_ -> context.drawLogUniform(EventQueue.MILLISECOND / 10, 10 * EventQueue.MILLISECOND))
+                .toList();
+        SiteLayout layout = new SiteLayout(
+                machines.stream().map(_ -> context.drawElement(siteNames)).toList(),
+                siteNames.subList(0, context.random().nextInt(siteNames.size())));
+        network.setSites(layout, name -> distanceNanos.get(siteNames.indexOf(name)));
     }
 
     public SimulationContext getContext() {

@@ -309,6 +309,7 @@ public final class SimulatedMachine {
                 wallClock);
         ReplicaEnvironment environment = new ReplicaEnvironment(
                 identity,
+                network.getSite(getId()),
                 stateMachines,
                 disk,
                 network.createTransport(endpointId, fence),

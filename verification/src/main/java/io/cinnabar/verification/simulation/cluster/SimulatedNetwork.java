@@ -3,6 +3,8 @@ package io.cinnabar.verification.simulation.cluster;
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.Site;
+import io.cinnabar.cluster.SiteLayout;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.recovery.message.FetchResponse;
@@ -15,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * The links between replicas. It promises less than TCP: it reorders and duplicates messages, and a message may reach
@@ -45,6 +48,8 @@ public final class SimulatedNetwork {
         long lastArrivalNanos;
         long bytesPerSecond = Long.MAX_VALUE;
         long freeNanos;
+        long distanceNanos;
+        long sentBytes;
     }
 
     private final SimulationContext context;
@@ -57,6 +62,7 @@ public final class SimulatedNetwork {
     private long extraLatencyNanos;
     private boolean isBulkBlocked;
     private Noise noise = Noise.NONE;
+    private SiteLayout sites = SiteLayout.NONE;
 
     /** @param machines by endpoint id minus 1; the caller may fill the list afterwards */
     SimulatedNetwork(SimulationContext context, List<SimulatedMachine> machines, int endpointCount) {
@@ -68,6 +74,33 @@ public final class SimulatedNetwork {
         for (Link[] row : links) {
             Arrays.setAll(row, _ -> new Link());
         }
+    }
+
+    /** Applies to the processes that start later. Each site is {@code distanceNanos} of its name from a common router. */
+    public void setSites(SiteLayout layout, ToLongFunction<String> distanceNanos) {
+        context.trace("network: %s", layout);
+        sites = layout;
+        for (int fromId = 1; fromId <= layout.names().size(); fromId++) {
+            for (int toId = 1; toId <= layout.names().size(); toId++) {
+                String from = getSite(fromId).name();
+                String to = getSite(toId).name();
+                links[fromId][toId].distanceNanos =
+                        from.equals(to) ? 0 : distanceNanos.applyAsLong(from) + distanceNanos.applyAsLong(to);
+            }
+        }
+    }
+
+    public boolean hasSites() {
+        return !sites.isEmpty();
+    }
+
+    public Site getSite(int replicaId) {
+        return sites.getSite(replicaId);
+    }
+
+    /** Returns the bytes of control messages and payloads on one direction of a link. */
+    public long getSentBytes(int fromId, int toId) {
+        return links[fromId][toId].sentBytes;
     }
 
     public void setNoise(Noise noise) {
@@ -224,6 +257,7 @@ public final class SimulatedNetwork {
         Link link = links[fromId][toId];
         long nowNanos = context.events().getNanos();
         link.freeNanos = Math.max(nowNanos, link.freeNanos) + message.length * EventQueue.SECOND / link.bytesPerSecond;
+        link.sentBytes += message.length;
         long queueNanos = link.freeNanos - nowNanos;
         send(
                 fromId,
@@ -254,7 +288,7 @@ public final class SimulatedNetwork {
                 link.heldDeliveries.add(delivery);
             }
         } else if (delayNanos > 0) {
-            context.events().schedule(delayNanos + extraLatencyNanos, delivery);
+            context.events().schedule(delayNanos + extraLatencyNanos + link.distanceNanos, delivery);
         } else {
             scheduleInOrder(link, delivery);
         }
@@ -272,8 +306,9 @@ public final class SimulatedNetwork {
 
     private void scheduleInOrder(Link link, Runnable delivery) {
         long nowNanos = context.events().getNanos();
-        link.lastArrivalNanos =
-                Math.max(link.lastArrivalNanos, nowNanos + extraLatencyNanos + context.drawDelay(latencyNanos));
+        link.lastArrivalNanos = Math.max(
+                link.lastArrivalNanos,
+                nowNanos + extraLatencyNanos + link.distanceNanos + context.drawDelay(latencyNanos));
         context.events().schedule(link.lastArrivalNanos - nowNanos, delivery);
     }
 

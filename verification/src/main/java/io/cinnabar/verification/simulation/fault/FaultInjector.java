@@ -102,7 +102,7 @@ public final class FaultInjector {
                 if (faults.isDivergenceUndetected()) {
                     FaultKind.CHECKPOINT_REQUEST.inject(faults, context.drawElement(cluster.getMachines()));
                 } else if (!dataFaults.hasHiddenRollback()) {
-                    context.drawElement(kinds).inject(faults, drawTarget());
+                    injectDrawnFault();
                 }
                 scheduleFault();
             }
@@ -111,6 +111,14 @@ public final class FaultInjector {
 
     FaultContext getFaults() {
         return faults;
+    }
+
+    private void injectDrawnFault() {
+        if (network.hasSites() && context.drawChance(0.2)) {
+            new SiteFault().inject(faults, drawTarget());
+        } else {
+            context.drawElement(kinds).inject(faults, drawTarget());
+        }
     }
 
     /** A repair is too short for faults at random times to hit it often. */

@@ -1,0 +1,42 @@
+# Sites
+
+## Problem
+
+Five replicas in three data centres worked, but knew nothing of them. After the clients' site returned, the leader never came back (p99 of 70 ms
+instead of 29), every follower got its own copy of the log over the link between sites, and each returning replica fetched the whole state
+over it. The grace period was 200 ms at any distance.
+
+## Where a site is recorded
+
+| Option | Result |
+|---|---|
+| A list of all sites in each replica's settings | `replace` to another site would outdate the other lists. Not built. |
+| In the member table, like the address | Durable and gossiped, but a site guides only routes and timing, and the table has no round trips or progress. Not built. |
+| **Each replica announces its own, with its rank** | Chosen. One message also measures the round trip and carries the rejoin's stage. Ranks form one order even while settings differ, so two leaders cannot hand over to each other in turn. |
+
+A replica without a site sends no request, so such clusters have the same messages and timeouts as before.
+
+## The leader
+
+Ranks order campaigns, and never a vote. The leader hands over only to a peer that calls itself eligible: complete, voting and in reach of a
+majority. Without the last condition, a site that reaches only the leader would cost an election at each offer.
+
+## The log
+
+The existing relay sends one copy to each remote site. The gateway stays until another path is better. Choosing the least backlog for each payload
+would alternate between equal paths and reorder payloads, and would retry a dead gateway every 250 ms, at the cost of a timeout for its whole site.
+
+## Rejoins
+
+- **One nearest source** would saturate it, and **all sources** fill the link between sites. Remote sources are added while the received bytes lag a
+  straight line that ends at 5 s. The source's pacer still yields to its own clients, which then brings the remote ones in.
+- **Failed:** using remote sources whenever no local request was in flight. One idle moment of the local source let each
+  remote one fill its window: 1.33 copies crossed in the simulator, and 1.11 with processes. Local sources now count as working until they have
+  been idle for 200 ms.
+- **A returning site takes turns.** Splitting the partitions between its replicas would end sooner, but a replica serves only a whole snapshot. The turn
+  applies to transfers alone: a replica that replays across a gap does not store that log, so its peer would wait for nothing.
+
+## Timeouts
+
+A restarted replica has not measured the witness that matters, which is the one that has not answered. So peers report their longest round trip, and a
+peer that was never measured counts as 100 ms away. Election timeouts follow the median report, because a first sample can include a peer's start.

@@ -1,0 +1,30 @@
+package io.cinnabar.recovery.plan;
+
+import io.cinnabar.cluster.Topology;
+import java.time.Duration;
+
+/** Lets one replica of a returning site fetch the state from the other sites, and the rest fetch it from that one. */
+public final class SiteTurn {
+    /** A peer that is stuck delays a rejoin by no more than this. */
+    public static final long MAX_WAIT_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private SiteTurn() {}
+
+    /** Returns whether this site has no complete copy, and a peer in it is fetching or goes first by its lower id. */
+    public static boolean isPeerFirst(Topology topology) {
+        boolean isPeerFirst = false;
+        for (int peerId = 1; peerId <= topology.getReplicaCount(); peerId++) {
+            if (peerId != topology.getReplicaId() && topology.haveSameSite(peerId, topology.getReplicaId())) {
+                switch (topology.getStage(peerId)) {
+                    case COMPLETE, ELIGIBLE -> {
+                        return false;
+                    }
+                    case FETCHING -> isPeerFirst = true;
+                    case PLANNING -> isPeerFirst |= peerId < topology.getReplicaId();
+                    case SILENT -> {}
+                }
+            }
+        }
+        return isPeerFirst;
+    }
+}
