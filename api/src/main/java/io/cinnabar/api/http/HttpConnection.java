@@ -173,6 +173,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 ? server.readThreads()
                         .submit(
                                 route.path(),
+                                ReadClassifier.hashTarget(current.match, bodyBytes.length),
                                 thread -> runHandler(current, bodyBytes, thread),
                                 context.channel()::isActive)
                 : runHandler(current, bodyBytes, context.executor());

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -98,7 +99,7 @@ public final class HttpServer implements AutoCloseable {
 
     /** Returns the event loop that runs the calling handler. */
     public Executor getCurrentEventLoop() {
-        for (EventLoopGroup group : List.of(eventLoops, readThreads.getEventLoops(), definitionLoops)) {
+        for (EventLoopGroup group : listEventLoopGroups()) {
             for (EventExecutor eventLoop : group) {
                 if (eventLoop.inEventLoop()) {
                     return eventLoop;
@@ -138,9 +139,14 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void close() {
         Transport.stopListening(serverChannel);
-        Transport.shutDown(eventLoops);
-        Transport.shutDown(readThreads.getEventLoops());
-        Transport.shutDown(definitionLoops);
+        listEventLoopGroups().forEach(Transport::shutDown);
+    }
+
+    private List<EventLoopGroup> listEventLoopGroups() {
+        List<EventLoopGroup> groups = new ArrayList<>(List.of(eventLoops));
+        groups.addAll(readThreads.getEventLoopGroups());
+        groups.add(definitionLoops);
+        return groups;
     }
 
     private void addConnection(Channel channel, Context context) {

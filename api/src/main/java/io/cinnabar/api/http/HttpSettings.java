@@ -30,7 +30,7 @@ public record HttpSettings(
 
     static HttpSettings createForMachine(int coreCount, long maxHeapBytes) {
         return new HttpSettings(
-                Math.clamp(Math.min(coreCount / 4, maxHeapBytes / HEAP_BYTES_PER_THREAD), 1, 4),
+                Math.clamp(Math.min(coreCount / 2, maxHeapBytes / HEAP_BYTES_PER_THREAD), 1, 6),
                 16 * 1024,
                 Math.min(32L * 1024 * 1024, maxHeapBytes / 16),
                 maxHeapBytes / 16,

@@ -2,12 +2,15 @@ package io.cinnabar.api.http;
 
 import io.cinnabar.client.transport.Transport;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that decode the results of reads and encode their responses. That takes milliseconds for a large
- * departure, so on the connections' event loops a burst of reads would delay every command. Thread-safe.
+ * departure, so on the connections' event loops a burst of reads would delay every command. Reads that are
+ * {@link ReadClassifier predicted} to be large have other threads than small ones. Thread-safe.
  */
 final class ReadThreads {
     /**
@@ -26,12 +30,15 @@ final class ReadThreads {
     static final int MAX_STARTED_COUNT = 256;
 
     private record Read(
+            long target,
             Function<Executor, CompletableFuture<Response>> handler,
             BooleanSupplier isConnected,
             long deadlineNanos,
             CompletableFuture<Response> response) {}
 
-    private final EventLoopGroup eventLoops;
+    private final EventLoopGroup smallReadLoops;
+    private final EventLoopGroup largeReadLoops;
+    private final ReadClassifier classifier = new ReadClassifier();
     private final Map<Executor, ReadQueue> queues = new HashMap<>();
     private final long maxWaitNanos;
 
@@ -39,23 +46,34 @@ final class ReadThreads {
     private final Semaphore permits;
 
     ReadThreads(HttpSettings settings) {
-        eventLoops = Transport.createEventLoops("http-read", settings.threadCount());
-        eventLoops.forEach(eventLoop -> queues.put(eventLoop, new ReadQueue(eventLoop)));
+        smallReadLoops = Transport.createEventLoops("http-read", settings.threadCount());
+        largeReadLoops = Transport.createEventLoops("http-large-read", Math.ceilDiv(settings.threadCount(), 2));
+        for (EventLoopGroup group : getEventLoopGroups()) {
+            group.forEach(eventLoop -> queues.put(eventLoop, new ReadQueue(eventLoop)));
+        }
         maxWaitNanos = settings.transferTimeout().toNanos();
         permits = new Semaphore(settings.maxConnectionCount());
     }
 
-    EventLoopGroup getEventLoops() {
-        return eventLoops;
+    List<EventLoopGroup> getEventLoopGroups() {
+        return List.of(smallReadLoops, largeReadLoops);
     }
 
-    /** Calls {@code handler} on a read thread, with that thread. It must not throw, and its future completes there. */
+    /**
+     * Calls {@code handler} on a read thread, with that thread. It must not throw, and its future completes there.
+     *
+     * @param target from {@link ReadClassifier#hashTarget}
+     */
     CompletableFuture<Response> submit(
-            String routePath, Function<Executor, CompletableFuture<Response>> handler, BooleanSupplier isConnected) {
+            String routePath,
+            long target,
+            Function<Executor, CompletableFuture<Response>> handler,
+            BooleanSupplier isConnected) {
         if (!permits.tryAcquire()) {
             return refuseRead("the reads in progress have reached maxConnectionCount");
         }
-        Read read = new Read(handler, isConnected, System.nanoTime() + maxWaitNanos, new CompletableFuture<>());
+        Read read = new Read(target, handler, isConnected, System.nanoTime() + maxWaitNanos, new CompletableFuture<>());
+        EventLoopGroup eventLoops = classifier.classifyNewRead(target) ? largeReadLoops : smallReadLoops;
         ReadQueue queue = Objects.requireNonNull(queues.get(eventLoops.next()));
         Transport.tryExecute(queue.eventLoop, () -> {
             queue.routeQueues
@@ -69,6 +87,17 @@ final class ReadThreads {
 
     private static CompletableFuture<Response> refuseRead(String reason) {
         return CompletableFuture.failedFuture(new ProblemException(ProblemType.OVERLOADED, reason));
+    }
+
+    private static boolean isLarge(Response response) {
+        return response.body().length > ReadClassifier.MAX_SMALL_RESPONSE_BYTES || response.nextPart() != null;
+    }
+
+    /** Any other failure, such as overload, says nothing about the size of a response. */
+    private static boolean isNotFound(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof ProblemException problem
+                && problem.getProblem().status() == HttpResponseStatus.NOT_FOUND.code();
     }
 
     private static final class RouteQueue {
@@ -113,6 +142,11 @@ final class ReadThreads {
                 route.startedCount--;
                 startedCount--;
                 permits.release();
+                if (failure == null) {
+                    classifier.recordResponse(read.target(), isLarge(value));
+                } else if (isNotFound(failure)) {
+                    classifier.recordResponse(read.target(), false);
+                }
                 if (findNextRoute() != null) {
                     // A task of its own, because reads that complete at once would recurse.
                     Transport.tryExecute(eventLoop, this::startNextRead);

@@ -11,6 +11,7 @@ import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.transport.security.ServerSecurity;
@@ -33,20 +34,22 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Connections and limits, with raw sockets and stub routes. */
 class HttpServerTests {
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
     private static final int BUDGET_BYTES = 300_000;
     private static final String BLOCKING_READ = "GET /blocking HTTP/1.1\r\n\r\n";
-    private static final String PENDING_READ = "GET /pending HTTP/1.1\r\n\r\n";
+    private static final String PENDING_READ = "GET /pending/A HTTP/1.1\r\n\r\n";
+
+    /** The first read of an unknown target counts as small, and the others fill the thread of large reads. */
+    private static final int PENDING_READ_COUNT = 1 + ReadThreads.MAX_STARTED_COUNT;
+
     private static final String POST = "POST /echo HTTP/1.1\r\nContent-Type: application/json\r\n";
 
     private final ReplicaAddress address = FreePorts.findAddress();
@@ -129,7 +132,7 @@ class HttpServerTests {
     void answersCommandsWhileReadsOccupyTheirThread() throws IOException {
         startServer(10, LONG_TIMEOUT);
         List<Socket> readers = List.of(send(BLOCKING_READ), send(BLOCKING_READ));
-        await().until(() -> handledCount.get() == 1);
+        await().until(() -> handledCount.get() == 2);
 
         assertThat(readResponse(send(POST + "Content-Length: 2\r\n\r\n{}"))).startsWith("HTTP/1.1 200");
 
@@ -145,26 +148,41 @@ class HttpServerTests {
         startPendingReads();
         send(PENDING_READ).close();
         Socket waitingClient = send(PENDING_READ);
-        await().during(Duration.ofMillis(200))
-                .until(() -> server.getConnectionCount() == ReadThreads.MAX_STARTED_COUNT + 1);
-        assertThat(handledCount).hasValue(ReadThreads.MAX_STARTED_COUNT);
+        await().during(Duration.ofMillis(200)).until(() -> server.getConnectionCount() == PENDING_READ_COUNT + 1);
+        assertThat(handledCount).hasValue(PENDING_READ_COUNT);
 
         delayedResponse.complete(createText("done"));
         assertThat(readResponse(waitingClient)).endsWith("done");
-        assertThat(handledCount).hasValue(ReadThreads.MAX_STARTED_COUNT + 1);
+        assertThat(handledCount).hasValue(PENDING_READ_COUNT + 1);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the reads of one route start in order of arrival, whatever they cost",
-            withExceptions = ConditionTimeoutException.class)
     void startsAReadDuringABurstOnItsOwnRoute() throws IOException {
         startServer(1000, LONG_TIMEOUT);
         startPendingReads();
 
-        send(PENDING_READ);
+        send(PENDING_READ.replace("/A", "/B"));
 
-        await().atMost(Duration.ofSeconds(2)).until(() -> handledCount.get() > ReadThreads.MAX_STARTED_COUNT);
+        await().atMost(Duration.ofSeconds(2)).until(() -> handledCount.get() > PENDING_READ_COUNT);
+    }
+
+    @Test
+    void answersSmallReadsWhileKnownLargeOnesBlockTheirThread() {
+        ReadThreads threads =
+                new ReadThreads(new HttpSettings(1, 10, BUDGET_BYTES, BUDGET_BYTES, LONG_TIMEOUT, LONG_TIMEOUT));
+        resources.add(() -> threads.getEventLoopGroups().forEach(Transport::shutDown));
+        long largeTarget = Hashes.mixBits(1);
+        Response large = createText("x".repeat(ReadClassifier.MAX_SMALL_RESPONSE_BYTES + 1));
+        threads.submit("/seats", largeTarget, _ -> completedFuture(large), () -> true)
+                .join();
+
+        threads.submit("/seats", largeTarget, _ -> completedFuture(delayedResponse.join()), () -> true);
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(threads.submit(
+                            "/seats", Hashes.mixBits(2), _ -> completedFuture(createText("small")), () -> true))
+                    .succeedsWithin(LONG_TIMEOUT);
+        }
     }
 
     @Test
@@ -174,17 +192,17 @@ class HttpServerTests {
 
         send("GET /small HTTP/1.1\r\n\r\n");
 
-        await().atMost(Duration.ofSeconds(2)).until(() -> handledCount.get() > ReadThreads.MAX_STARTED_COUNT);
+        await().atMost(Duration.ofSeconds(2)).until(() -> handledCount.get() > PENDING_READ_COUNT);
     }
 
     @Test
     void refusesAReadWhoseWaitExceedsTheTimeout() throws Exception {
         Duration timeout = Duration.ofMillis(1);
         ReadThreads threads = new ReadThreads(new HttpSettings(1, 10, BUDGET_BYTES, BUDGET_BYTES, timeout, timeout));
-        resources.add(() -> Transport.shutDown(threads.getEventLoops()));
-        threads.getEventLoops().execute(delayedResponse::join);
+        resources.add(() -> threads.getEventLoopGroups().forEach(Transport::shutDown));
+        threads.getEventLoopGroups().getFirst().execute(delayedResponse::join);
         CompletableFuture<Response> response =
-                threads.submit("/late", _ -> completedFuture(createText("late")), () -> true);
+                threads.submit("/late", Hashes.mixBits(1), _ -> completedFuture(createText("late")), () -> true);
         Thread.sleep(timeout.multipliedBy(2));
 
         delayedResponse.complete(createText("done"));
@@ -192,10 +210,10 @@ class HttpServerTests {
     }
 
     private void startPendingReads() throws IOException {
-        for (int index = 0; index < ReadThreads.MAX_STARTED_COUNT; index++) {
+        for (int index = 0; index < PENDING_READ_COUNT; index++) {
             send(PENDING_READ);
         }
-        await().until(() -> handledCount.get() == ReadThreads.MAX_STARTED_COUNT);
+        await().until(() -> handledCount.get() == PENDING_READ_COUNT);
     }
 
     @Test
@@ -464,7 +482,7 @@ class HttpServerTests {
                             handledCount.incrementAndGet();
                             return completedFuture(delayedResponse.join());
                         }),
-                        Route.createRead("GET", "/pending", Role.READ, request -> {
+                        Route.createRead("GET", "/pending/{name}", Role.READ, request -> {
                             handledCount.incrementAndGet();
                             return delayedResponse.thenApplyAsync(response -> response, request.eventLoop());
                         }),
