@@ -1,5 +1,6 @@
 package io.cinnabar.api.http;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -77,6 +78,9 @@ final class Router {
     }
 
     private static String decodeUtf8(String latin1) {
+        if (latin1.length() == ByteBufUtil.utf8Bytes(latin1)) {
+            return latin1; // It is ASCII.
+        }
         try {
             return StandardCharsets.UTF_8
                     .newDecoder()

@@ -46,8 +46,10 @@ final class StrictStringDeserializer<T> extends StdDeserializer<T> {
     }
 
     private static String requireUnicode(String text) {
-        if (text.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
-            throw new IllegalArgumentException("text has an unpaired surrogate");
+        for (int index = 0; index < text.length(); index += Character.charCount(text.codePointAt(index))) {
+            if (Character.getType(text.codePointAt(index)) == Character.SURROGATE) {
+                throw new IllegalArgumentException("text has an unpaired surrogate");
+            }
         }
         return text;
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Departure;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
@@ -44,7 +45,8 @@ final class DefinitionCache {
     /** Seat labels are most of a definition's memory, and most departures have the same ones. */
     private record Composition(List<Coach> coaches, Footprint footprint) {}
 
-    private record Entry(NameResolver resolver, Footprint footprint, Composition composition) {}
+    /** {@code footprint} is {@code ownBytes} plus the texts of the stops, which a request holds even if they are evicted. */
+    private record Entry(NameResolver resolver, long ownBytes, Footprint footprint, Composition composition) {}
 
     private final OperationSubmitter submitter;
     private final long capacityBytes;
@@ -58,7 +60,9 @@ final class DefinitionCache {
 
     private final Map<List<Coach>, Composition> compositions = new HashMap<>();
 
-    /** Includes replaced and removed entries until the next eviction. */
+    private final StopTexts texts = new StopTexts();
+
+    /** Excludes {@link #texts}. Includes replaced and removed entries until the next eviction. */
     private long usedBytes;
 
     DefinitionCache(OperationSubmitter submitter, long capacityBytes, DefinitionReadScheduler scheduler) {
@@ -183,23 +187,27 @@ final class DefinitionCache {
         }
         Composition composition =
                 compositions.computeIfAbsent(departure.definition().coaches(), coaches -> {
-                    Footprint footprint = new Footprint(NameResolver.estimateBytes(coaches));
-                    usedBytes += footprint.getByteCount();
-                    return new Composition(coaches, footprint);
+                    long byteCount = NameResolver.estimateBytes(coaches);
+                    usedBytes += byteCount;
+                    return new Composition(coaches, new Footprint(byteCount));
                 });
-        NameResolver resolver = new NameResolver(departure, composition.coaches());
-        Entry entry = new Entry(resolver, new Footprint(resolver.estimateBytes()), composition);
+        NameResolver resolver = new NameResolver(departure, composition.coaches(), texts);
+        long ownBytes = NameResolver.estimateOwnBytes(departure.definition());
+        Footprint footprint = new Footprint(ownBytes + StopTexts.estimateBytes(resolver.getStops()));
+        Entry entry = new Entry(resolver, ownBytes, footprint, composition);
         lease.add(id, entry);
         entries.put(id, entry);
-        usedBytes += entry.footprint().getByteCount();
-        if (usedBytes > capacityBytes) {
+        usedBytes += ownBytes;
+        if (usedBytes + texts.getUsedBytes() > capacityBytes) {
             evictEntries();
         }
     }
 
     private static boolean isSmall(Departure departure) {
-        List<Coach> coaches = departure.definition().coaches();
-        return new NameResolver(departure, coaches).estimateBytes() + NameResolver.estimateBytes(coaches)
+        DepartureDefinition definition = departure.definition();
+        return NameResolver.estimateOwnBytes(definition)
+                        + StopTexts.estimateBytes(definition.stops())
+                        + NameResolver.estimateBytes(definition.coaches())
                 <= MAX_SMALL_ENTRY_BYTES;
     }
 
@@ -218,18 +226,22 @@ final class DefinitionCache {
         });
         candidates.sort(Comparator.comparingDouble(Candidate::weight));
         Set<Footprint> keptCompositions = new HashSet<>();
+        Set<String> keptTexts = new HashSet<>();
+        long textBytes = 0;
         usedBytes = 0;
         for (Candidate candidate : candidates) {
             Footprint composition = candidate.entry().composition().footprint();
-            long byteCount = candidate.entry().footprint().getByteCount()
-                    + (keptCompositions.contains(composition) ? 0 : composition.getByteCount());
-            if (usedBytes + byteCount <= capacityBytes / 8 * 7) {
-                usedBytes += byteCount;
+            long compositionBytes = keptCompositions.contains(composition) ? 0 : composition.getByteCount();
+            long maxAddedBytes = candidate.entry().footprint().getByteCount() + compositionBytes;
+            if (usedBytes + textBytes + maxAddedBytes <= capacityBytes / 8 * 7) {
+                usedBytes += candidate.entry().ownBytes() + compositionBytes;
+                textBytes += StopTexts.addTexts(candidate.entry().resolver().getStops(), keptTexts);
                 keptCompositions.add(composition);
             } else {
                 entries.remove(candidate.departure());
             }
         }
+        texts.retainTexts(keptTexts);
         compositions.values().removeIf(composition -> !keptCompositions.contains(composition.footprint()));
     }
 

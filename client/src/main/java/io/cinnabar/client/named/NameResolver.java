@@ -7,6 +7,7 @@ import io.cinnabar.protocol.inventory.Availability;
 import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Departure;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
@@ -29,25 +30,22 @@ import org.jspecify.annotations.Nullable;
 final class NameResolver {
     private static final Pattern CALL_NUMBER = Pattern.compile("(.+)#([1-9][0-9]{0,2})");
 
-    private record FoldedStop(String code, String name) {}
-
     private final DepartureId id;
     private final int hash;
     private final List<Stop> stops;
     private final List<Coach> coaches;
     private final List<String> classes;
     private final int[] seatCountsByClass;
+    private final StopTexts texts;
 
-    /** Computed at the first look-up by name, since many callers use only codes. A race computes it twice. */
-    private volatile @Nullable List<FoldedStop> foldedStops;
-
-    /** {@code coaches} equals the definition's list, but may be shared with other departures. */
-    NameResolver(Departure departure, List<Coach> coaches) {
+    /** {@code coaches} equals the definition's list, but may be shared with other departures, as {@code texts} is. */
+    NameResolver(Departure departure, List<Coach> coaches, StopTexts texts) {
+        this.texts = texts;
         this.id = departure.definition().id();
         this.hash = departure.definitionHash();
-        this.stops = departure.definition().stops();
+        this.stops = texts.shareTexts(departure.definition().stops());
         this.coaches = coaches;
-        this.classes = departure.definition().getClasses();
+        this.classes = coaches.stream().map(Coach::travelClass).distinct().toList();
         this.seatCountsByClass = new int[classes.size()];
         for (Coach coach : coaches) {
             seatCountsByClass[classes.indexOf(coach.travelClass())] +=
@@ -59,11 +57,15 @@ final class NameResolver {
         return hash;
     }
 
-    /** Returns an upper estimate of the heap that this takes with its folded stops, but without its coaches. */
-    long estimateBytes() {
-        long byteCount = 512 + 16L * classes.size();
-        for (Stop stop : stops) {
-            byteCount += 112 + 2 * (estimateBytes(stop.code()) + estimateBytes(stop.name()));
+    List<Stop> getStops() {
+        return stops;
+    }
+
+    /** Returns an upper estimate of the heap that a cached resolver takes without its coaches and its {@link StopTexts}. */
+    static long estimateOwnBytes(DepartureDefinition definition) {
+        long byteCount = 448 + 8L * definition.coaches().size();
+        for (Stop stop : definition.stops()) {
+            byteCount += 36 + (stop.arrivalTime() == null ? 0 : 24) + (stop.departureTime() == null ? 0 : 24);
         }
         return byteCount;
     }
@@ -83,7 +85,7 @@ final class NameResolver {
         return byteCount;
     }
 
-    private static long estimateBytes(String text) {
+    static long estimateBytes(String text) {
         return 52 + 2L * text.length();
     }
 
@@ -332,7 +334,7 @@ final class NameResolver {
         List<String> missingNames = List.of("", foldText(inherited.code()));
         for (int index : calls) {
             // Feeds give a station's code to another station, in another edition or another feed.
-            String name = getFoldedStops().get(index).name();
+            String name = texts.foldText(stops.get(index).name());
             if (!missingNames.contains(name) && !missingNames.contains(inheritedName) && !name.equals(inheritedName)) {
                 throw new UnresolvedNameException(
                         Rejection.Cause.STOP_NOT_FOUND,
@@ -381,8 +383,9 @@ final class NameResolver {
             return List.of();
         }
         calls = filterStops(
-                getFoldedStops(),
-                stop -> stop.code().equals(folded) || stop.name().equals(folded));
+                stops,
+                stop -> texts.foldText(stop.code()).equals(folded)
+                        || texts.foldText(stop.name()).equals(folded));
         List<Integer> exactCalls = filterStops(stops, stop -> stop.name().equals(text));
         if (listCodes(calls).size() > 1 && !exactCalls.isEmpty()) {
             calls = exactCalls;
@@ -400,18 +403,7 @@ final class NameResolver {
         return calls.stream().map(index -> stops.get(index).code()).distinct().toList();
     }
 
-    private List<FoldedStop> getFoldedStops() {
-        List<FoldedStop> folded = foldedStops;
-        if (folded == null) {
-            folded = stops.stream()
-                    .map(stop -> new FoldedStop(foldText(stop.code()), foldText(stop.name())))
-                    .toList();
-            foldedStops = folded;
-        }
-        return folded;
-    }
-
-    private static <T> List<Integer> filterStops(List<T> stops, Predicate<T> predicate) {
+    private static List<Integer> filterStops(List<Stop> stops, Predicate<Stop> predicate) {
         List<Integer> indexes = new ArrayList<>(2);
         for (int stopIndex = 0; stopIndex < stops.size(); stopIndex++) {
             if (predicate.test(stops.get(stopIndex))) {

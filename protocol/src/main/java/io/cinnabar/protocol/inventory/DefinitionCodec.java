@@ -170,19 +170,22 @@ public final class DefinitionCodec {
         int coachMask = Seat.getCoachMask(seats);
         reader.readUnsignedByte();
         String travelClass = "";
-        List<String> seatLabels = List.of();
+        int labelsOffset = 0;
         for (int coachIndex = 0; coachMask != 0; coachIndex++, coachMask >>>= 1) {
             String label = readText(reader);
             if (!reader.readBoolean()) {
                 travelClass = readText(reader);
                 reader.readEnum(KINDS);
-                seatLabels = SeatLabelCodec.read(reader);
+                labelsOffset = reader.getOffset();
+                SeatLabelCodec.skip(reader);
             }
             for (int index = 0; index < described.length; index++) {
                 Seat seat = seats.get(index);
                 if (seat.coachIndex() == coachIndex) {
-                    described[index] =
-                            new DescribedReceipt.SeatLabels(label, seatLabels.get(seat.seatIndex()), travelClass);
+                    described[index] = new DescribedReceipt.SeatLabels(
+                            label,
+                            SeatLabelCodec.readLabel(reader.getArray(), labelsOffset, seat.seatIndex()),
+                            travelClass);
                 }
             }
         }

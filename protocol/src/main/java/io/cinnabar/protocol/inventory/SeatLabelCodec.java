@@ -58,8 +58,43 @@ final class SeatLabelCodec {
         return labels;
     }
 
-    /** Keeps leading zeros, and returns a label without digits unchanged. */
+    /** Advances past the labels of a valid definition. */
+    static void skip(ByteReader reader) {
+        for (int remaining = reader.readUnsignedByte() + 1; remaining > 0; ) {
+            boolean isLiteral = reader.readUnsignedByte() == LITERAL;
+            int length = reader.readUnsignedByte();
+            reader.skip(isLiteral ? length : 0);
+            remaining -= isLiteral ? 1 : length;
+        }
+    }
+
+    /** Decodes only the label at {@code seatIndex}, of the valid labels that start at {@code offset}. */
+    static String readLabel(byte[] array, int offset, int seatIndex) {
+        ByteReader reader = new ByteReader(array, offset + 1, array.length - offset - 1);
+        for (int startIndex = 0; ; ) {
+            int period = reader.readUnsignedByte();
+            if (period == LITERAL && startIndex == seatIndex) {
+                return DefinitionCodec.readText(reader);
+            }
+            int length = reader.readUnsignedByte();
+            if (period == LITERAL) {
+                reader.skip(length);
+                startIndex++;
+            } else if (seatIndex >= startIndex + length) {
+                startIndex += length;
+            } else {
+                int stepCount = (seatIndex - startIndex) / period + 1;
+                return addToLastNumber(readLabel(array, offset, seatIndex - stepCount * period), stepCount);
+            }
+        }
+    }
+
     private static String incrementLastNumber(String label) {
+        return addToLastNumber(label, 1);
+    }
+
+    /** Keeps leading zeros, and returns a label without digits unchanged. */
+    private static String addToLastNumber(String label, int addend) {
         int index = label.length() - 1;
         while (index >= 0 && !isDigit(label.charAt(index))) {
             index--;
@@ -68,14 +103,18 @@ final class SeatLabelCodec {
             return label;
         }
         char[] characters = label.toCharArray();
-        for (; index >= 0 && isDigit(characters[index]); index--) {
-            if (characters[index] != '9') {
-                characters[index]++;
-                return new String(characters);
-            }
-            characters[index] = '0';
+        int carry = addend;
+        for (; carry > 0 && index >= 0 && isDigit(characters[index]); index--) {
+            int sum = characters[index] - '0' + carry;
+            characters[index] = (char) ('0' + sum % 10);
+            carry = sum / 10;
         }
-        return new StringBuilder().append(characters).insert(index + 1, '1').toString();
+        return carry == 0
+                ? new String(characters)
+                : new StringBuilder()
+                        .append(characters)
+                        .insert(index + 1, carry)
+                        .toString();
     }
 
     private static boolean isDigit(char character) {
