@@ -104,6 +104,7 @@ tests:
       - {series: 'cinnabar_state_allocated_bytes{instance="a"}', values: 1e9x20}
       - {series: 'cinnabar_disk_free_bytes{instance="a"}', values: 30e9x9 5e9x10}
       - {series: 'cinnabar_memory_utilization_ratio{instance="a"}', values: 0.8x9 0.9x10}
+      - {series: 'cinnabar_opaque_id_utilization_ratio{instance="a"}', values: 0.4x9 0.6x10}
     alert_rule_test:
       - {alertname: CinnabarNoFailureTolerance, eval_time: 9m, exp_alerts: []}
       - {alertname: CinnabarReplicaNotServing, eval_time: 9m, exp_alerts: []}
@@ -124,6 +125,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: a}
             exp_annotations: {summary: 'a has 5GB free.'}
+      - {alertname: CinnabarOpaqueIdsAlmostFull, eval_time: 9m, exp_alerts: []}
+      - alertname: CinnabarOpaqueIdsAlmostFull
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: a uses 60% of its memory for opaque ids.}
       - alertname: CinnabarMemoryAlmostFull
         eval_time: 16m
         exp_alerts:

@@ -81,6 +81,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: '{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit.'}
 
+      - alert: CinnabarOpaqueIdsAlmostFull
+        expr: cinnabar_opaque_id_utilization_ratio > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: '{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory for opaque ids.'}
+
       - alert: CinnabarMemoryInFreeBlocks
         expr: max_over_time(cinnabar_memory_full_partitions[10m]) > 0
         labels: {severity: ticket}

@@ -34,6 +34,16 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean needsOpaqueIdBudget(byte[] array, int offset) {
+        return delegate.needsOpaqueIdBudget(array, offset);
+    }
+
+    @Override
+    public long measureOpaqueIdBytes(Segment segment) {
+        return delegate.measureOpaqueIdBytes(segment);
+    }
+
+    @Override
     public boolean isScan(byte[] array, int offset) {
         return delegate.isScan(array, offset);
     }

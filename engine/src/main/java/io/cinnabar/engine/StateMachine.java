@@ -36,6 +36,16 @@ public interface StateMachine {
         return true;
     }
 
+    /** Returns whether a valid command is refused once the records of opaque ids have used up their budget. */
+    default boolean needsOpaqueIdBudget(byte[] array, int offset) {
+        return false;
+    }
+
+    /** Returns the bytes in which an existing segment remembers ids that never expire. It must change no state. */
+    default long measureOpaqueIdBytes(Segment segment) {
+        return 0;
+    }
+
     /**
      * Returns whether a valid read is a scan: it has one key, and is executed once for each segment of a page that
      * starts at that key, all at one log position. {@code SegmentScan} defines the order and the combined result.

@@ -3,8 +3,8 @@ package io.cinnabar.inventory;
 import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.BookingHistory;
 import io.cinnabar.protocol.inventory.BookingStatus;
-import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.EventType;
+import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
 

@@ -145,6 +145,13 @@ public final class InventoryStateMachine implements StateMachine {
     }
 
     @Override
+    public long measureOpaqueIdBytes(Segment segment) {
+        return segment.getKey() == ImportFence.SEGMENT_KEY
+                ? 0
+                : listedDeparture.bind(segment, 0, FormatVersion.CURRENT).measureOpaqueIdBytes();
+    }
+
+    @Override
     public void buildIndexes(Segment segment) {
         listedDeparture.bind(segment, 0, FormatVersion.CURRENT).buildIndexes();
     }

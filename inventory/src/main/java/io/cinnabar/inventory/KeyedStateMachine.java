@@ -20,6 +20,7 @@ import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Opcode;
@@ -31,6 +32,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     /** Ends the receipt of a command that needs no admin role, from format version 4. Decoders ignore it. */
     private static final byte UNPRIVILEGED_MARKER = -1;
 
+    private static final int NO_OFFSET = -1;
     private static final Rejection.Cause[] CAUSES = Rejection.Cause.values();
 
     /** Hides the home segment, which precedes the keys of the wrapped command. */
@@ -238,14 +240,31 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     @Override
-    @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
     public long getCreatedIdHigh(byte[] array, int offset) {
+        int idOffset = findNewBookingId(array, offset);
+        return idOffset == NO_OFFSET ? 0 : Bytes.getLong(array, idOffset);
+    }
+
+    /** Refusing sales suffices: the other commands need a booking or the admin role. */
+    @Override
+    public boolean needsOpaqueIdBudget(byte[] array, int offset) {
+        int idOffset = findNewBookingId(array, offset);
+        return idOffset != NO_OFFSET
+                && (!TimedIds.isTimed(Bytes.getLong(array, idOffset))
+                        || (isKeyed(array, offset)
+                                && getFlag(array, offset, KeyedCommand.LONG_LIVED_OFFSET)
+                                && !TimedIds.isTimed(Envelope.getRequestIdHigh(array, offset))));
+    }
+
+    /** Returns the offset of the booking id of a hold or a buy, which may be wrapped, or {@link #NO_OFFSET}. */
+    @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
+    private static int findNewBookingId(byte[] array, int offset) {
         if (isKeyed(array, offset)) {
-            return hasCommand(array, offset) ? getCreatedIdHigh(array, getContentOffset(array, offset)) : 0;
+            return hasCommand(array, offset) ? findNewBookingId(array, getContentOffset(array, offset)) : NO_OFFSET;
         }
         int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
         boolean isSale = array[bodyOffset] == Opcode.HOLD.ordinal() || array[bodyOffset] == Opcode.BUY.ordinal();
-        return isSale ? Bytes.getLong(array, bodyOffset + 1) : 0;
+        return isSale ? bodyOffset + 1 : NO_OFFSET;
     }
 
     @Override

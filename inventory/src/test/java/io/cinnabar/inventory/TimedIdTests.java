@@ -2,6 +2,7 @@ package io.cinnabar.inventory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Deadlines;
@@ -119,6 +120,29 @@ class TimedIdTests extends InventoryTestBase {
         assertThat(inventory.engine.getState().getSegmentCount()).isEqualTo(3);
         inventory.engine.sweepAll(inventory.now + Duration.ofDays(40).toMillis());
         assertThat(inventory.engine.getState().getSegmentCount()).isEqualTo(2);
+    }
+
+    @Test
+    void onlyOpaqueIdsUseTheirBudget() {
+        StateMachine stateMachine = InventoryStateMachine.create();
+        Command.Buy timed = createBuy(createTimedId(LIFETIME_SECONDS));
+        Command.Buy opaque = createBuy(createBookingId());
+        KeyedCommand<?> keyed =
+                KeyedCommand.Request.forBooking(FINGERPRINT, true).createExecution(timed);
+        Command.Cancel cancel = new Command.Cancel(new BookingReference(opaque.id(), TRAIN_A));
+        assertThat(List.of(inventory.encode(opaque), encodeKeyedSale(opaque), inventory.encode(keyed)))
+                .allMatch(command -> stateMachine.needsOpaqueIdBudget(command, 0));
+        assertThat(List.of(inventory.encode(timed), encodeKeyedSale(timed), inventory.encode(cancel)))
+                .noneMatch(command -> stateMachine.needsOpaqueIdBudget(command, 0));
+
+        for (Command.Buy buy : List.of(timed, opaque)) {
+            inventory.executeEncoded(encodeKeyedSale(buy), true);
+            accept(new Command.Cancel(new BookingReference(buy.id(), TRAIN_A)));
+        }
+        inventory.engine.sweepAll(inventory.now);
+        assertThat(inventory.engine.getMemoryUsage().opaqueIdBytes())
+                .as("one request record and one used id")
+                .isEqualTo(16 + 8);
     }
 
     /** Each sale is repeated at random ages, with and without its key, while ids of mixed lifetimes share the chunks. */

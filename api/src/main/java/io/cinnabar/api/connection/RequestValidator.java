@@ -7,6 +7,7 @@ import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.InvalidRequest;
 import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.replica.maintenance.MemoryPressure;
 import io.cinnabar.replica.request.RequestHandler;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,11 +100,14 @@ public final class RequestValidator {
                 return createForbidden(index, role, requiredRole);
             }
         }
-        return handler.getMemoryPressure(envelopes, offset).admitsCommand(stateMachine, envelopes, offset)
+        MemoryPressure pressure = handler.getMemoryPressure(envelopes, offset);
+        return pressure.admitsCommand(stateMachine, envelopes, offset)
                 ? null
                 : new InvalidRequest(
                         index,
                         Refusal.MEMORY_FULL,
-                        "the state is at its memory limit; retire departures or raise state-memory-bytes");
+                        pressure == MemoryPressure.OPAQUE_IDS_FULL
+                                ? "the memory for opaque ids is full; sell under a timed id or key, such as BookingId.createTimed() or Idempotency-Key: cinnabar-until-SECONDS-TEXT"
+                                : "the state is at its memory limit; retire departures or raise state-memory-bytes");
     }
 }

@@ -41,13 +41,17 @@ final class BatchingSubmitter {
 
     private static final UUID NO_REQUEST_ID = new UUID(0, 0);
 
-    private record Call<R>(Operation<R> operation, CompletableFuture<R> future, boolean isLookupOnly) {
+    /** A call with a {@code memoryRefusal} is only a lookup, and fails with that detail unless it finds an answer. */
+    private record Call<R>(
+            Operation<R> operation,
+            CompletableFuture<R> future,
+            @Nullable String memoryRefusal) {
         void complete(ByteReader result) {
             R value;
             try {
                 ResultCode code = ResultCode.read(result);
-                if (isLookupOnly && code == ResultCode.DEADLINE_EXCEEDED) {
-                    throw new ProblemException(ProblemType.from(Refusal.MEMORY_FULL));
+                if (memoryRefusal != null && code == ResultCode.DEADLINE_EXCEEDED) {
+                    throw new ProblemException(ProblemType.MEMORY_FULL, memoryRefusal);
                 }
                 checkExecuted(code);
                 value = operation.decodeResult(result);
@@ -104,7 +108,7 @@ final class BatchingSubmitter {
         batch.isIndivisible = true;
         List<CompletableFuture<R>> futures = new ArrayList<>();
         for (Operation<R> operation : operations) {
-            Call<R> call = new Call<>(operation, new CompletableFuture<>(), false);
+            Call<R> call = new Call<>(operation, new CompletableFuture<>(), null);
             batch.add(call, encodeEnvelope(operation, NO_REQUEST_ID, 0));
             futures.add(call.future());
         }
@@ -126,7 +130,7 @@ final class BatchingSubmitter {
     }
 
     private <R> CompletableFuture<R> submitAttempt(Operation<R> operation, UUID requestId, long deadlineField) {
-        Call<R> call = new Call<>(operation, new CompletableFuture<>(), false);
+        Call<R> call = new Call<>(operation, new CompletableFuture<>(), null);
         enqueue(call, requestId, deadlineField);
         return call.future();
     }
@@ -137,6 +141,7 @@ final class BatchingSubmitter {
         List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelope, isCommand, Role.ADMIN);
         boolean isMemoryFull =
                 !invalidRequests.isEmpty() && invalidRequests.getFirst().refusal() == Refusal.MEMORY_FULL;
+        String memoryRefusal = isMemoryFull ? invalidRequests.getFirst().message() : null;
         if (isMemoryFull) {
             // A repeated command still gets its answer.
             Envelope.setDeadline(envelope, 0, Deadlines.toLookup(deadline));
@@ -152,7 +157,7 @@ final class BatchingSubmitter {
         if (isCommand && validator.lacksDiskSpace(envelope)) {
             // Alone, so that the cancellations of other callers are not refused with it.
             Batch batch = new Batch(true);
-            batch.add(new Call<>(call.operation(), call.future(), isMemoryFull), envelope);
+            batch.add(new Call<>(call.operation(), call.future(), memoryRefusal), envelope);
             batch.submit();
             return;
         }
@@ -160,7 +165,7 @@ final class BatchingSubmitter {
         if (selectBatch(isCommand, readsDetails).isFull()) {
             flush();
         }
-        selectBatch(isCommand, readsDetails).add(new Call<>(call.operation(), call.future(), isMemoryFull), envelope);
+        selectBatch(isCommand, readsDetails).add(new Call<>(call.operation(), call.future(), memoryRefusal), envelope);
         if (!isFlushScheduled) {
             // Tasks run after the loop has read every ready socket.
             isFlushScheduled = true;

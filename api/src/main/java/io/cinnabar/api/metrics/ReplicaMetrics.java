@@ -190,6 +190,14 @@ public final class ReplicaMetrics {
                         "The used fraction of the memory limit.",
                         diagnostics.memoryLimit().computeUtilization(diagnostics.memory())),
                 createGauge(
+                        "opaque_id_bytes",
+                        "The records of ids and keys that never expire.",
+                        diagnostics.memory().opaqueIdBytes()),
+                createGauge(
+                        "opaque_id_utilization_ratio",
+                        "The used fraction of their budget, beyond which sales need timed ids.",
+                        diagnostics.memoryLimit().computeOpaqueIdUtilization(diagnostics.memory())),
+                createGauge(
                         "memory_full_partitions",
                         "Partitions that refuse to grow because free blocks of others take the memory.",
                         diagnostics.fullPartitionCount()),

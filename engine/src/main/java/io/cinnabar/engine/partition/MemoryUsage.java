@@ -9,9 +9,16 @@ package io.cinnabar.engine.partition;
  * @param undoBytes the overwritten lines that snapshots retain
  * @param allocatedBytes the native memory of images, indexes and undo logs
  * @param freeBytes the free blocks of the images, which take memory, disk space and time in a transfer as well
+ * @param opaqueIdBytes the part of {@code mutableBytes} that remembers ids without an expiry, as of each partition's last sweep
  */
 public record MemoryUsage(
-        long mutableBytes, long detailsBytes, long indexBytes, long undoBytes, long allocatedBytes, long freeBytes) {
+        long mutableBytes,
+        long detailsBytes,
+        long indexBytes,
+        long undoBytes,
+        long allocatedBytes,
+        long freeBytes,
+        long opaqueIdBytes) {
     /** Returns the sum of the images' lengths, which a checkpoint or a transfer copies. */
     public long getImageBytes() {
         return mutableBytes + freeBytes;

@@ -31,6 +31,9 @@ public final class Partition implements AutoCloseable {
     private final SegmentMap map;
     private int segmentCount;
 
+    /** As of the last sweep on this replica. It is not part of the state. */
+    private volatile long opaqueIdBytes;
+
     /** @param heapKey spreads the indexes of partitions over the locks of the native heap */
     public Partition(int heapKey) {
         map = new SegmentMap(Hashes.mixBits(heapKey));
@@ -53,6 +56,14 @@ public final class Partition implements AutoCloseable {
     /** Thread-safe, and then possibly outdated. */
     public long getIndexBytes() {
         return map.getAllocatedBytes();
+    }
+
+    long getOpaqueIdBytes() {
+        return opaqueIdBytes;
+    }
+
+    void setOpaqueIdBytes(long byteCount) {
+        opaqueIdBytes = byteCount;
     }
 
     /** Returns the key of the segment in {@code row}. Removing a segment moves the one in the last row to its row. */

@@ -3,6 +3,7 @@ package io.cinnabar.engine.partition;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsAccess;
 import io.cinnabar.engine.event.EventAccess;
+import io.cinnabar.engine.image.Image;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
@@ -73,12 +74,16 @@ public final class RequestExecutor {
         Partition partition = state.getPartition(partitionNumber);
         // A snapshot at this position may precede the sweep, so what it releases is gone only at the next.
         long releasePosition = position + 1;
+        long opaqueIdBytes = 0;
         // Backwards, since removing a segment moves the last one to its row.
         for (int row = partition.getSegmentCount() - 1; row >= 0; row--) {
             context.begin(RequestContext.Kind.SWEEP, NO_BYTES, logTime, formatVersion, releasePosition);
             context.declareKey(partition.getKey(row));
             stateMachine.sweep(context);
+            Segment segment = context.getSegment(0);
+            opaqueIdBytes += segment.getRoot() == Image.NULL ? 0 : stateMachine.measureOpaqueIdBytes(segment);
         }
+        partition.setOpaqueIdBytes(opaqueIdBytes);
         context.begin(RequestContext.Kind.SWEEP, NO_BYTES, logTime, formatVersion, releasePosition);
         context.declareShared(partitionNumber);
         stateMachine.sweepShared(context);

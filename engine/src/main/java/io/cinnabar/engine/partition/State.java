@@ -54,6 +54,7 @@ public final class State implements AutoCloseable {
         long indexBytes = 0;
         long allocatedBytes = 0;
         long undoBytes = 0;
+        long opaqueIdBytes = 0;
         for (Partition partition : partitions) {
             int imageUsedBytes = partition.getImage().getUsedBytes();
             usedBytes += imageUsedBytes;
@@ -61,9 +62,16 @@ public final class State implements AutoCloseable {
             indexBytes += partition.getIndexBytes();
             allocatedBytes += partition.getImage().getAllocatedBytes();
             undoBytes += partition.getImage().getUndoBytes();
+            opaqueIdBytes += partition.getOpaqueIdBytes();
         }
         return new MemoryUsage(
-                usedBytes, detailsBytes, indexBytes, undoBytes, allocatedBytes + indexBytes + undoBytes, freeBytes);
+                usedBytes,
+                detailsBytes,
+                indexBytes,
+                undoBytes,
+                allocatedBytes + indexBytes + undoBytes,
+                freeBytes,
+                opaqueIdBytes);
     }
 
     /** Returns the space of each partition, as approximate as {@link #getUsage}. */

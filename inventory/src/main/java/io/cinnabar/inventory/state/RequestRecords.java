@@ -21,7 +21,7 @@ final class RequestRecords {
     private static final int COUNT_OFFSET = 32;
     private static final int PAGES_OFFSET = 36;
 
-    private static final int RECORD_BYTES = 16;
+    static final int RECORD_BYTES = 16;
     private static final int FINGERPRINT_OFFSET = 8;
     private static final int RECORDS_PER_PAGE = PageList.PAGE_BYTES / RECORD_BYTES;
     private static final int CAPACITY = Limits.MAX_USED_IDS;

@@ -195,6 +195,11 @@ public final class StoredDeparture {
         }
     }
 
+    /** Returns the bytes of the used ids and request records that have no expiry. */
+    public long measureOpaqueIdBytes() {
+        return usedIds.measureOpaqueBytes();
+    }
+
     /** Builds the indexes that are not empty. */
     public void buildIndexes() {
         bookings.buildIndex();

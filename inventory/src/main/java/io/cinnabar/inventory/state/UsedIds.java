@@ -65,6 +65,11 @@ final class UsedIds {
                 + timedIds.getCount();
     }
 
+    long measureOpaqueBytes() {
+        return (long) (getRingCount(departure.root) + getPurchaseCount() + getFrozenCount()) * Long.BYTES
+                + (long) departure.requests.getCount() * RequestRecords.RECORD_BYTES;
+    }
+
     /** Returns the highest number of other departures in an entry for the id, or {@link #NOT_FOUND}. */
     int findOtherKeyCount(long idHigh, long idLow) {
         if (getStoredCount(departure.root) == 0 && getPurchaseCount() == 0 && timedIds.getCount() == 0) {

@@ -94,6 +94,7 @@ public final class Maintenance {
         MemoryUsage usage = state.getEngine().getMemoryUsage();
         memory.updatePartitions(memoryLimit, usage, state.getEngine()::listImageSpace, nowNanos);
         memory.update(memoryLimit.computeUtilization(usage), nowNanos);
+        memory.updateOpaqueIdBudget(memoryLimit.computeOpaqueIdUtilization(usage));
         long maxUndoBytes = memoryLimit.computeMaxUndoBytes(usage);
         state.limitUndoBytes(usage, maxUndoBytes);
         boolean isPurgeOverdue = purges.isOverdue(logTime);

@@ -22,6 +22,9 @@ public record MemoryLimit(long stateBytes) {
     /** Used bytes can fill two thirds of the limit, so this part of it is left even if they are then all freed. */
     private static final int GUARANTEED_DIVISOR = 3;
 
+    /** With their indexes and undo logs, the records of opaque ids then take a little over half of the limit. */
+    private static final int OPAQUE_ID_DIVISOR = 4;
+
     public MemoryLimit {
         if (stateBytes < 1) {
             throw new IllegalArgumentException("stateBytes=%d is not positive".formatted(stateBytes));
@@ -31,6 +34,11 @@ public record MemoryLimit(long stateBytes) {
     /** Returns the used fraction, which is 1 at the limit. */
     public double computeUtilization(MemoryUsage usage) {
         return (double) usage.getRequiredBytes() / stateBytes;
+    }
+
+    /** Returns the used fraction of the budget for the records of opaque ids. */
+    public double computeOpaqueIdUtilization(MemoryUsage usage) {
+        return (double) usage.opaqueIdBytes() * OPAQUE_ID_DIVISOR / stateBytes;
     }
 
     /** Returns whether the free blocks exceed the margin of the limit. Below that they restrict no partition. */

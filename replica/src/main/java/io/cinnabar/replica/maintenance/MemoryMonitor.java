@@ -35,6 +35,7 @@ public final class MemoryMonitor {
     private long updateNanos;
     private long broadcastNanos;
     private volatile MemoryPressure pressure = MemoryPressure.NONE;
+    private volatile boolean isOpaqueIdBudgetFull;
     private volatile PartitionPressures partitions = PartitionPressures.NONE;
 
     MemoryMonitor(int replicaId, int replicaCount, PeerTransport transport) {
@@ -59,7 +60,17 @@ public final class MemoryMonitor {
 
     /** Returns the pressure on the valid command at {@code offset}. */
     public MemoryPressure getPressure(byte[] array, int offset) {
-        return pressure.max(partitions.getPressure(array, offset));
+        MemoryPressure highest = pressure.max(partitions.getPressure(array, offset));
+        return highest == MemoryPressure.NONE && isOpaqueIdBudgetFull ? MemoryPressure.OPAQUE_IDS_FULL : highest;
+    }
+
+    /** @param utilization see {@link MemoryLimit#computeOpaqueIdUtilization} */
+    void updateOpaqueIdBudget(double utilization) {
+        boolean isFull = utilization >= (isOpaqueIdBudgetFull ? 1 - PressureHysteresis.MARGIN : 1);
+        if (isFull != isOpaqueIdBudgetFull) {
+            isOpaqueIdBudgetFull = isFull;
+            LOGGER.warn("isOpaqueIdBudgetFull={} at utilization={}; timed ids are not affected", isFull, utilization);
+        }
     }
 
     /** Returns whether this replica's own state is at its limit. */

@@ -32,6 +32,17 @@ class MemoryMonitorTests implements PeerTransport {
     }
 
     @Test
+    void aFullBudgetOfOpaqueIdsIsLocalAndYieldsToTheMemoryLimit() {
+        monitor.updateOpaqueIdBudget(1);
+        monitor.updateOpaqueIdBudget(0.99);
+        assertThat(listPressures(List.of(), 0, 0)).containsOnly(MemoryPressure.OPAQUE_IDS_FULL);
+        assertThat(notifiedPeerIds).isEmpty();
+        assertThat(listPressures(List.of(), 1_000_000, 0)).containsOnly(MemoryPressure.FULL);
+        monitor.updateOpaqueIdBudget(0.96);
+        assertThat(listPressures(List.of(), 0, 0)).containsOnly(MemoryPressure.NONE);
+    }
+
+    @Test
     void storedResultsMayAddOnlyTheMargin() {
         assertThat(updateAfterOneSecond(3)).isEqualTo(MemoryPressure.FULL);
         assertThat(updateAfterOneSecond(3.02)).isEqualTo(MemoryPressure.FULL);
@@ -51,18 +62,18 @@ class MemoryMonitorTests implements PeerTransport {
     @Test
     void undoLogsGetTheRestOfTheLimitButAtLeastTheirReserve() {
         MemoryLimit limit = new MemoryLimit(1000);
-        assertThat(limit.computeMaxUndoBytes(new MemoryUsage(400, 0, 100, 50, 550, 0)))
+        assertThat(limit.computeMaxUndoBytes(new MemoryUsage(400, 0, 100, 50, 550, 0, 0)))
                 .isEqualTo(500);
-        assertThat(limit.computeMaxUndoBytes(new MemoryUsage(800, 0, 200, 50, 1050, 0)))
+        assertThat(limit.computeMaxUndoBytes(new MemoryUsage(800, 0, 200, 50, 1050, 0, 0)))
                 .isEqualTo(200);
     }
 
     @Test
     void utilizationCountsImagesAndUnbuiltIndexesButNoDetails() {
         MemoryLimit limit = new MemoryLimit(1000);
-        assertThat(limit.computeUtilization(new MemoryUsage(400, 5000, 0, 0, 400, 0)))
+        assertThat(limit.computeUtilization(new MemoryUsage(400, 5000, 0, 0, 400, 0, 0)))
                 .isEqualTo(0.6);
-        assertThat(limit.computeUtilization(new MemoryUsage(400, 0, 400, 0, 800, 0)))
+        assertThat(limit.computeUtilization(new MemoryUsage(400, 0, 400, 0, 800, 0, 0)))
                 .isEqualTo(0.9);
     }
 
@@ -87,7 +98,7 @@ class MemoryMonitorTests implements PeerTransport {
     /** Returns the pressures on commands of the first four partitions, under a limit of 1.5 MB. */
     private List<MemoryPressure> listPressures(List<ImageSpace> images, long usedBytes, long freeBytes) {
         MemoryLimit limit = new MemoryLimit(1_500_000);
-        MemoryUsage usage = new MemoryUsage(usedBytes, 0, 0, 0, usedBytes + freeBytes, freeBytes);
+        MemoryUsage usage = new MemoryUsage(usedBytes, 0, 0, 0, usedBytes + freeBytes, freeBytes, 0);
         monitor.updatePartitions(limit, usage, () -> images, nowNanos + SECOND);
         updateAfterOneSecond(limit.computeUtilization(usage));
         return IntStream.range(0, 4)

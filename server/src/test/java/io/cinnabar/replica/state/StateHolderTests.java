@@ -192,7 +192,7 @@ class StateHolderTests implements PeerTransport {
     }
 
     private static MemoryUsage createUsage(long undoBytes) {
-        return new MemoryUsage(IMAGE_BYTES, 0, 0, undoBytes, IMAGE_BYTES + undoBytes, 0);
+        return new MemoryUsage(IMAGE_BYTES, 0, 0, undoBytes, IMAGE_BYTES + undoBytes, 0, 0);
     }
 
     private void runTasks() {
