@@ -182,6 +182,10 @@ public final class InventoryStateMachine implements StateMachine {
         if (fence.importId() != importId && !fence.equals(expectedFence)) {
             return Cause.CONCURRENT_IMPORT;
         }
+        // An importer that reads no records would create a second departure for a train that it does not recognize.
+        if (workspace.request.importRecord == null && StoredImportFence.hasFeedRecords(fenceSegment)) {
+            return Cause.CONCURRENT_IMPORT;
+        }
         Cause cause = executeOperation(result);
         if (cause == null) {
             operate.storeImportRecord();

@@ -94,6 +94,14 @@ class ImportFenceTests extends InventoryTestBase {
     }
 
     @Test
+    void rejectsACreationWithoutARecordOnceFeedRecordsExist() {
+        accept(new Command.SetFeedRecords(1, ImportFence.INITIAL, new byte[] {1}));
+
+        assertRejected(createImport(2, readFence(), "first"), Cause.CONCURRENT_IMPORT);
+        accept(new Command.RecordedImport(createImport(2, readFence(), "first"), new byte[] {7}, false));
+    }
+
+    @Test
     void keepsADepartureRecordThroughManualChangesAndRejectsAnImportWithoutOne() {
         DepartureId id = createDepartureId("first");
         accept(new Command.RecordedImport(createImport(1, ImportFence.INITIAL, "first"), new byte[] {7}, false));

@@ -89,7 +89,9 @@ final class RandomTraffic {
         }
         DepartureDefinition definition = addArrival(createDefinition(now));
         DepartureState state = states.get(definition.id());
-        return switch (random.nextInt(state == null ? 4 : 9)) {
+        // Feed records end the acceptance of plain fenced imports, so they start later.
+        int choiceCount = fence.commandCount() < 5 ? 8 : 9;
+        return switch (random.nextInt(state == null ? 4 : choiceCount)) {
             case 8 -> new Command.SetFeedRecords(1 + random.nextInt(2), fence, new byte[1 + random.nextInt(5000)]);
             case 7 ->
                 new Command.RecordedImport(

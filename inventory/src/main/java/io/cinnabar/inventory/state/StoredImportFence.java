@@ -5,8 +5,8 @@ import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.inventory.ImportFence;
 
 /**
- * The segment {@link ImportFence#SEGMENT_KEY}. The fence and the address of the feed records are at the end of a {@link RootLayout root block} that is
- * otherwise zero, so scans and reads of departures see an empty segment.
+ * The segment {@link ImportFence#SEGMENT_KEY}. The fence and the address of the feed records are at the end of a
+ * {@link RootLayout root block} that is otherwise zero, so scans and reads of departures see an empty segment.
  */
 public final class StoredImportFence {
     private static final int IMPORT_ID_OFFSET = RootLayout.MIN_ROOT_BYTES - 2 * Long.BYTES;
@@ -29,6 +29,11 @@ public final class StoredImportFence {
         int root = createRootIfAbsent(segment);
         segment.getImage().putLong(root + IMPORT_ID_OFFSET, fence.importId());
         segment.getImage().putLong(root + COMMAND_COUNT_OFFSET, fence.commandCount());
+    }
+
+    public static boolean hasFeedRecords(Segment segment) {
+        return segment.getRoot() != Image.NULL
+                && segment.getImage().getInt(segment.getRoot() + RECORDS_LENGTH_OFFSET) > 0;
     }
 
     public static byte[] readFeedRecords(Segment segment) {

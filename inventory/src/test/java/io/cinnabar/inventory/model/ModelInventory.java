@@ -187,7 +187,10 @@ final class ModelInventory {
     private Object applyCommand(Command<?> command) {
         return switch (command) {
             case Command.FencedImport fenced ->
-                applyFenced(fenced.importId(), fenced.expectedFence(), () -> applyUnrecorded(fenced.command()));
+                applyFenced(fenced.importId(), fenced.expectedFence(), () -> {
+                    rejectIf(feedRecords.length > 0, Cause.CONCURRENT_IMPORT);
+                    return applyUnrecorded(fenced.command());
+                });
             case Command.Conditional conditional -> applyConditional(conditional);
             case Command.RecordedImport recorded -> applyRecorded(recorded);
             case Command.SetFeedRecords update ->

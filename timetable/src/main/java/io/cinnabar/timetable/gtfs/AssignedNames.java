@@ -225,6 +225,7 @@ public final class AssignedNames {
     void requireKnownTrips(Set<String> tripIds) {
         rows.forEach((key, row) -> {
             if (!tripIds.contains(key.tripId())) {
+                new SimilarIds("trips.txt", tripIds).requireNoSimilarId(row.location(), "trip_id", key.tripId());
                 throw row.location().createError("trip_id", key.tripId(), "is not in trips.txt");
             }
         });

@@ -2,6 +2,7 @@ package io.cinnabar.timetable.gtfs;
 
 import io.cinnabar.timetable.csv.CsvRow;
 import io.cinnabar.timetable.csv.InputException;
+import io.cinnabar.timetable.csv.Location;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -29,17 +30,22 @@ final class SimilarIds {
 
     /** Throws if the unknown id in {@code column} differs from a known one only in case or in the padding of a number, or is rounded. */
     void requireNoSimilarId(CsvRow row, String column) {
-        if (ROUNDED_NUMBER.matcher(row.getText(column)).matches()) {
-            throw row.createError(
-                    column, "is not in %s, and may be a number that a spreadsheet has rounded".formatted(fileName));
+        requireNoSimilarId(row.getLocation(), column, row.getText(column));
+    }
+
+    void requireNoSimilarId(Location location, String column, String id) {
+        if (ROUNDED_NUMBER.matcher(id).matches()) {
+            throw location.createError(
+                    column, id, "is not in %s, and may be a number that a spreadsheet has rounded".formatted(fileName));
         }
         if (knownIdsByFoldedId.isEmpty()) {
-            knownIds.forEach(id -> knownIdsByFoldedId.put(foldId(id), id));
+            knownIds.forEach(knownId -> knownIdsByFoldedId.put(foldId(knownId), knownId));
         }
-        String similarId = knownIdsByFoldedId.get(foldId(row.getText(column)));
+        String similarId = knownIdsByFoldedId.get(foldId(id));
         if (similarId != null) {
-            throw row.createError(
+            throw location.createError(
                     column,
+                    id,
                     "is not in %s, which spells it %s; a spreadsheet may have changed the padding or case of either"
                             .formatted(fileName, InputException.quote(similarId)));
         }

@@ -1,6 +1,8 @@
 package io.cinnabar.timetable.load;
 
 import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.gtfs.AssignedNames;
 import io.cinnabar.timetable.gtfs.ImportSettings;
 import io.cinnabar.timetable.gtfs.Timetable;
@@ -98,7 +100,17 @@ final class FeedInputs {
                 timetable.settings().listFlags(), mergingRows, mergedKeys, resolution.getCoupledPairs(), ignoredTrains);
         Map<String, FeedRecord> records = new TreeMap<>(recordsByFeedName);
         if (!record.equals(records.put(feedName, record))) {
-            submitter.storeFeedRecords(FeedRecord.encodeAll(records));
+            byte[] encoded = FeedRecord.encodeAll(records);
+            if (encoded.length > Limits.MAX_FEED_RECORDS_BYTES) {
+                throw new InputException(
+                        "nothing was loaded, because the feed's %d merging rows and %d ignored trains make the feed records %d bytes long, above the limit of %d; use rows without a date, or import fewer dates"
+                                .formatted(
+                                        mergingRows.size(),
+                                        ignoredTrains.size(),
+                                        encoded.length,
+                                        Limits.MAX_FEED_RECORDS_BYTES));
+            }
+            submitter.storeFeedRecords(encoded);
         }
     }
 

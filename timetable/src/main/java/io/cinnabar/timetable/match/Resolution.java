@@ -65,11 +65,7 @@ public final class Resolution {
         scope.timetable().trains().forEach(this::recordMergedKeys);
         feedOverlaps = Stream.concat(
                         scope.timetable().listOverlaps().stream(),
-                        scope
-                                .timetable()
-                                .listNearPairs(train -> mergedKeys.containsKey(TrainHashes.hashKey(train))
-                                        || mergedKeys.containsKey(TrainHashes.hashTripId(train.getTripId())))
-                                .stream())
+                        scope.timetable().listNearPairs(this::wasMerged).stream())
                 .map(Overlap::createForTrains)
                 .toList();
         coupledPairs = new HashSet<>(record.coupledPairs());
@@ -141,6 +137,12 @@ public final class Resolution {
 
     public Map<Long, LocalDate> getMergedKeys() {
         return mergedKeys;
+    }
+
+    private boolean wasMerged(Train train) {
+        return !mergedKeys.isEmpty()
+                && (mergedKeys.containsKey(TrainHashes.hashKey(train))
+                        || mergedKeys.containsKey(TrainHashes.hashTripId(train.getTripId())));
     }
 
     /** A key that all merged trips have can be that of a line, whose other trains were not merged. */

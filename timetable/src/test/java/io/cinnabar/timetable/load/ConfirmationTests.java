@@ -380,6 +380,7 @@ class ConfirmationTests extends ImportTestBase {
                 ",*,,cancelled,|needs status=separate",
                 ",100,,gone,|neither cancelled nor separate",
                 ",100,,,|trip_id",
+                "T,100,,,|a spreadsheet may have changed",
                 "t,100@2030-03-09,2030-03-04,,|more than one day"
             })
     void refusesAnInvalidRow(String row, String expectedMessage) {

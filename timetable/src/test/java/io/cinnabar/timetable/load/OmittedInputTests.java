@@ -2,7 +2,9 @@ package io.cinnabar.timetable.load;
 
 import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.timetable.gtfs.DateRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +110,21 @@ class OmittedInputTests extends ImportTestBase {
         load(LISTINGS);
         selectEdition(7);
         assertThat(load(LISTINGS[0], LISTINGS[1], otherTrip).createdCount()).isEqualTo(2);
+    }
+
+    @Test
+    void loadsNothingIfTheMergingRowsExceedTheFeedRecords() {
+        String firstId = "t".repeat(300);
+        String secondId = "u".repeat(300);
+        harness.dates = new DateRange(ImportHarness.DATE, ImportHarness.DATE.plusDays(999));
+        harness.serviceDates = harness.dates;
+        harness.setDecisions(harness.dates.listDates().stream()
+                .map(date -> "%1$s,100,%3$s\n%2$s,100,%3$s".formatted(firstId, secondId, date))
+                .toArray(String[]::new));
+
+        assertThatThrownBy(() -> load(firstId + " 100 A=8:00 B=9:00", secondId + " 200 A=8:00 B=9:00"))
+                .hasMessageContainingAll("2000 merging rows", "use rows without a date");
+        assertOnSale();
     }
 
     @Test
