@@ -19,6 +19,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public int getSinceVersion(byte[] array, int offset, boolean isCommand) {
+        return delegate.getSinceVersion(array, offset, isCommand);
+    }
+
+    @Override
     public boolean isAdministrative(byte[] array, int offset) {
         return delegate.isAdministrative(array, offset);
     }

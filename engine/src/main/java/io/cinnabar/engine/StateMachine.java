@@ -23,6 +23,11 @@ public interface StateMachine {
      */
     void validate(byte[] array, int offset, boolean isCommand);
 
+    /** Returns the first {@link FormatVersion} that has a valid request. A cluster below it refuses the request. */
+    default int getSinceVersion(byte[] array, int offset, boolean isCommand) {
+        return FormatVersion.V1;
+    }
+
     /** Returns whether a valid command needs the admin role rather than the sell role. */
     boolean isAdministrative(byte[] array, int offset);
 

@@ -10,31 +10,21 @@ import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.inventory.state.BookingHistory;
 import io.cinnabar.inventory.state.Rules;
 import io.cinnabar.inventory.state.StoredDeparture;
-import io.cinnabar.inventory.state.StoredImportFence;
-import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
-import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Opcode;
-import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The seat inventory: one segment per departure. An instance has only scratch space, and is
  * confined to one thread. Selling, cancelling and counting free seats allocate nothing.
  */
 public final class InventoryStateMachine implements StateMachine {
-    private final Workspace workspace = new Workspace();
+    private final Operations operations = new Operations();
+    private final Workspace workspace = operations.workspace;
     private final RequestValidator validator = new RequestValidator(workspace.request);
-    private final ResultEncoder encoder = new ResultEncoder(workspace);
-    private final LineAllocator allocator = new LineAllocator(workspace);
-    private final SellCommands sell = new SellCommands(workspace, allocator);
-    private final AfterSaleCommands afterSale = new AfterSaleCommands(workspace, allocator);
-    private final DepartureCommands operate = new DepartureCommands(workspace);
-    private final Queries queries = new Queries(workspace, encoder);
     private final RequestPrefetcher prefetcher = new RequestPrefetcher(workspace.request);
     private final StoredDeparture listedDeparture = new StoredDeparture();
 
@@ -49,7 +39,13 @@ public final class InventoryStateMachine implements StateMachine {
     @Override
     public void validate(byte[] array, int offset, boolean isCommand) {
         workspace.request.parse(array, offset, isCommand);
-        validator.validate();
+        workspace.request.getHandler().validate(workspace.request, validator);
+    }
+
+    @Override
+    public int getSinceVersion(byte[] array, int offset, boolean isCommand) {
+        workspace.request.parse(array, offset, isCommand);
+        return workspace.request.getSinceVersion();
     }
 
     @Override
@@ -61,7 +57,7 @@ public final class InventoryStateMachine implements StateMachine {
     public boolean readsDetails(byte[] array, int offset) {
         Request request = workspace.request;
         request.parse(array, offset, false);
-        return request.opcode == Opcode.GET_BOOKING || (request.opcode == Opcode.GET_MANIFEST && request.flag);
+        return request.getHandler().readsDetails(request);
     }
 
     @Override
@@ -70,16 +66,13 @@ public final class InventoryStateMachine implements StateMachine {
     }
 
     @Override
-    @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
     public boolean isScan(byte[] array, int offset) {
-        return array[Envelope.getReadBodyOffset(array, offset)] == Opcode.LIST_DEPARTURES.ordinal();
+        return Opcode.fromCode(array[Envelope.getReadBodyOffset(array, offset)]).isScan();
     }
 
     @Override
-    @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
     public boolean isSnapshotScan(byte[] array, int offset) {
-        int opcode = array[Envelope.getReadBodyOffset(array, offset)];
-        return opcode == Opcode.SCAN_DEPARTURES.ordinal() || opcode == Opcode.SCAN_BOOKINGS.ordinal();
+        return Opcode.fromCode(array[Envelope.getReadBodyOffset(array, offset)]).isSnapshotScan();
     }
 
     @Override
@@ -91,32 +84,17 @@ public final class InventoryStateMachine implements StateMachine {
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         workspace.begin(array, offset, true, context);
         workspace.departures.advanceTime();
-        ImportFence expectedFence = workspace.request.expectedFence;
-        Cause cause = expectedFence == null
-                ? executeIfPreconditionHolds(result)
-                : executeFenced(expectedFence, context.getSegment(workspace.request.keyCount), result);
-        writeRejectionIfAny(cause, result);
+        executeOperation(context, result);
     }
 
     @Override
     public boolean answerWithoutGrowth(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         workspace.begin(array, offset, true, context);
-        Cause cause = switch (workspace.request.opcode) {
-            case HOLD, BUY -> sell.checkIdUnused();
-            case PURCHASE, EXTEND, RELEASE -> workspace.readBookingForUpdate(BookingStatus.HELD);
-            case CANCEL, EXCHANGE -> workspace.readBookingForUpdate(BookingStatus.PURCHASED);
-            // The used id of an erasure may be on a departure that only the current reference names.
-            case ERASE_DETAILS ->
-                Rules.forEntry(context).recordsUnguardedRequests()
-                                && workspace.readBookingForUpdate(BookingStatus.PURCHASED) == Cause.STALE_REFERENCE
-                        ? Cause.STALE_REFERENCE
-                        : null;
-            default -> null;
-        };
+        Cause cause = workspace.request.getInnerHandler().findRepeatRejection(operations, context);
         if (cause == null || (Rules.forEntry(context).omitsTransientRejections() && canCease(cause))) {
             return false;
         }
-        encoder.writeRejection(result, cause);
+        operations.encoder.writeRejection(result, cause);
         return true;
     }
 
@@ -133,7 +111,7 @@ public final class InventoryStateMachine implements StateMachine {
     @Override
     public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         workspace.begin(array, offset, false, context);
-        writeRejectionIfAny(executeOperation(result), result);
+        executeOperation(context, result);
     }
 
     @Override
@@ -161,94 +139,21 @@ public final class InventoryStateMachine implements StateMachine {
         listedDeparture.bind(segment, 0, FormatVersion.CURRENT).getBookings().listDetails(consumer);
     }
 
-    /** Returns the opcode of the wrapped command if the command is fenced. */
+    /** Returns the opcode of the wrapped command if there is one. It may be called during an execution. */
     private static Opcode readCommandOpcode(byte[] array, int offset) {
-        int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
-        Opcode opcode = Opcode.read(new ByteReader(array, bodyOffset, 1));
-        if (opcode == Opcode.CONDITIONAL) {
-            ByteReader reader =
-                    new ByteReader(array, bodyOffset + 1, offset + Envelope.getLength(array, offset) - bodyOffset - 1);
-            Precondition.read(reader);
-            return Opcode.read(reader);
+        Opcode opcode = Opcode.fromCode(array[Envelope.getCommandBodyOffset(array, offset)]);
+        if (!opcode.isWrapper()) {
+            return opcode;
         }
-        return opcode == Opcode.FENCED_IMPORT || opcode == Opcode.RECORDED_IMPORT
-                ? Opcode.read(new ByteReader(array, bodyOffset + Request.FENCE_PREFIX_BYTES, 1))
-                : opcode;
+        Request request = new Request();
+        request.parse(array, offset, true);
+        return request.opcode;
     }
 
-    private @Nullable Cause executeFenced(ImportFence expectedFence, Segment fenceSegment, ByteWriter result) {
-        long importId = workspace.request.importId;
-        ImportFence fence = StoredImportFence.read(fenceSegment);
-        if (fence.importId() != importId && !fence.equals(expectedFence)) {
-            return Cause.CONCURRENT_IMPORT;
-        }
-        // An importer that reads no records would create a second departure for a train that it does not recognize.
-        if (workspace.request.importRecord == null && StoredImportFence.hasFeedRecords(fenceSegment)) {
-            return Cause.CONCURRENT_IMPORT;
-        }
-        Cause cause = executeOperation(result);
-        if (cause == null) {
-            operate.storeImportRecord();
-            StoredImportFence.write(fenceSegment, new ImportFence(importId, fence.commandCount() + 1));
-        }
-        return cause;
-    }
-
-    private @Nullable Cause executeIfPreconditionHolds(ByteWriter result) {
-        Precondition precondition = workspace.request.precondition;
-        Cause cause = precondition == null
-                ? null
-                : DepartureTags.evaluatePrecondition(
-                        precondition, workspace.request.opcode, workspace.departures.get(0));
-        return cause == null ? executeOperation(result) : cause;
-    }
-
-    private @Nullable Cause executeOperation(ByteWriter result) {
-        return switch (workspace.request.opcode) {
-            case FENCED_IMPORT, RECORDED_IMPORT, CONDITIONAL ->
-                throw new IllegalStateException("opcode=%s was not unwrapped".formatted(workspace.request.opcode));
-            case SET_FEED_RECORDS -> operate.setFeedRecords(result);
-            case HOLD, BUY -> writeReceiptUnlessRejected(sell.createBooking(), result);
-            case PURCHASE -> writeReceiptUnlessRejected(sell.purchaseHold(), result);
-            case EXTEND -> writeReceiptUnlessRejected(sell.extendHold(), result);
-            case RELEASE -> writeReceiptUnlessRejected(sell.releaseHold(), result);
-            case CANCEL -> writeReceiptUnlessRejected(afterSale.cancelLines(), result);
-            case EXCHANGE -> writeReceiptUnlessRejected(afterSale.exchangeLines(), result);
-            case ERASE_DETAILS -> writeReceiptUnlessRejected(afterSale.eraseDetails(), result);
-            case LOAD_DEPARTURE -> operate.loadDeparture(result);
-            case SET_SALES_OPEN -> operate.setSalesOpen(result);
-            case SET_SEATS_BLOCKED -> operate.setSeatsBlocked(result);
-            case IMPORT_DEPARTURE -> operate.importDeparture(result);
-            case WITHDRAW_DEPARTURE -> operate.withdrawDeparture(result);
-            case REPLACE_DEPARTURE -> operate.replaceDeparture(result);
-            case SUSPEND_DEPARTURE -> operate.suspendDeparture(result);
-            case SET_DELAY -> operate.setDelay(result);
-            case RETIRE_DEPARTURE, RETIRE_WITH_BOOKINGS -> operate.retireDeparture(result);
-            case GET_BOOKING -> queries.readBooking(result);
-            case GET_AVAILABILITY -> queries.readAvailability(result);
-            case GET_SEAT_MAP -> queries.readSeatMap(result);
-            case GET_MANIFEST -> queries.readManifest(result);
-            case LIST_DEPARTURES, SCAN_DEPARTURES -> queries.readSummary(result);
-            case SCAN_BOOKINGS -> queries.readAllBookings(result);
-            case GET_STORED_DEFINITION -> queries.readStoredDefinition(result);
-            case GET_DEPARTURE -> queries.readDeparture(result);
-            case GET_TAGGED_DEPARTURE -> queries.readTaggedDeparture(result);
-            case GET_SUMMARIES -> queries.readSummaries(result);
-            case GET_IMPORT_RECORD -> queries.readImportRecord(result);
-            case GET_IMPORT_FENCE -> queries.readImportFence(result);
-        };
-    }
-
-    private void writeRejectionIfAny(@Nullable Cause cause, ByteWriter result) {
+    private void executeOperation(ExecutionContext context, ByteWriter result) {
+        Cause cause = workspace.request.getHandler().execute(operations, context, result);
         if (cause != null) {
-            encoder.writeRejection(result, cause);
+            operations.encoder.writeRejection(result, cause);
         }
-    }
-
-    private @Nullable Cause writeReceiptUnlessRejected(@Nullable Cause cause, ByteWriter result) {
-        if (cause == null) {
-            encoder.writeReceipt(result);
-        }
-        return cause;
     }
 }

@@ -41,16 +41,10 @@ enum KeyRetention {
     }
 
     static KeyRetention select(Request command, boolean isAccepted) {
-        return switch (command.opcode) {
-            case HOLD, BUY, PURCHASE, RELEASE -> isAccepted ? GUARDED : REJECTED;
-            case CANCEL -> selectForUpdate(command, isAccepted, command.lineMask == 0 ? GUARDED : DESTRUCTIVE);
-            case EXCHANGE, ERASE_DETAILS -> selectForUpdate(command, isAccepted, DESTRUCTIVE);
-            case EXTEND -> selectForUpdate(command, isAccepted, REPEATABLE);
-            default -> REPEATABLE;
-        };
+        return command.getInnerHandler().selectRetention(command, isAccepted);
     }
 
-    private static KeyRetention selectForUpdate(Request update, boolean isAccepted, KeyRetention withoutVersion) {
+    static KeyRetention selectForUpdate(Request update, boolean isAccepted, KeyRetention withoutVersion) {
         if (!isAccepted) {
             return REJECTED;
         }

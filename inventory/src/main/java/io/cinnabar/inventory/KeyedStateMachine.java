@@ -1,6 +1,7 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
@@ -138,6 +139,16 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             Request.checkRange("rejection length", end - contentOffset, 1, 4 * KeyedCommand.MAX_MESSAGE_LENGTH);
             KeyedCommand.readRejection(new ByteReader(array, contentOffset, end - contentOffset));
         }
+    }
+
+    @Override
+    public int getSinceVersion(byte[] array, int offset, boolean isCommand) {
+        if (!isCommand || !isKeyed(array, offset)) {
+            return delegate.getSinceVersion(array, offset, isCommand);
+        }
+        return hasCommand(array, offset)
+                ? delegate.getSinceVersion(array, getContentOffset(array, offset), true)
+                : FormatVersion.V1;
     }
 
     @Override

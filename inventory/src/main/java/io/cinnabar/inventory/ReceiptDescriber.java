@@ -35,10 +35,7 @@ final class ReceiptDescriber {
     /** Selects a command, and returns whether its result is a receipt. */
     boolean wrap(byte[] array, int offset) {
         request.parse(array, offset, true);
-        return switch (request.opcode) {
-            case HOLD, BUY, PURCHASE, EXTEND, RELEASE, CANCEL, EXCHANGE, ERASE_DETAILS -> true;
-            default -> false;
-        };
+        return request.getInnerHandler().hasReceipt();
     }
 
     Request getRequest() {

@@ -20,18 +20,15 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reusable, parsed form of one command or read. Validation and execution share this parser, so they cannot disagree
+ * The reusable, parsed form of one command or read. Validation and execution share it, so they cannot disagree
  * about what a request means. A field is meaningful only for the opcodes that encode it.
  */
 final class Request {
     /** An exchange declares the departures that the booking has and those that it gets. */
     private static final int MAX_BOOKING_KEY_COUNT = 2 * Limits.MAX_DEPARTURES_PER_BOOKING;
 
-    /** The opcode, import id and fence that precede the body of a fenced command. */
-    static final int FENCE_PREFIX_BYTES = 1 + Long.BYTES + ImportFence.ENCODED_BYTES;
-
     private static final int KEY_INDEX_MASK = 0x3F;
-    private static final int MAX_PACKED_SEAT = Limits.MAX_SEATS_PER_DEPARTURE - 1;
+    static final int MAX_PACKED_SEAT = Limits.MAX_SEATS_PER_DEPARTURE - 1;
 
     /** A line to sell. The seats of a best-available line are filled in when they are found. */
     static final class RequestedLine {
@@ -49,6 +46,11 @@ final class Request {
     byte[] array = new byte[0];
     int offset;
     int keyCount;
+
+    /** The first opcode of the body. */
+    private Opcode outerOpcode = Opcode.HOLD;
+
+    /** That of the wrapped command if the first is a {@linkplain Opcode#isWrapper wrapper}, and otherwise the same. */
     Opcode opcode = Opcode.HOLD;
 
     /** The booking id, or the cursor of a manifest. */
@@ -138,51 +140,22 @@ final class Request {
         expectedFence = null;
         precondition = null;
         importRecord = null;
-        parseFields();
+        outerOpcode = opcode;
+        getHandler().parse(this, reader);
         reader.requireEnd();
     }
 
-    private void parseFields() {
-        switch (opcode) {
-            case CONDITIONAL -> parseConditionalCommand();
-            case FENCED_IMPORT, RECORDED_IMPORT -> parseFencedCommand();
-            case SET_FEED_RECORDS -> {
-                parseFence(0);
-                parseImportRecord(1, Limits.MAX_FEED_RECORDS_BYTES);
-            }
-            case HOLD, BUY -> parseNewBooking();
-            case PURCHASE, EXTEND, RELEASE, CANCEL, EXCHANGE, ERASE_DETAILS -> parseBookingUpdate();
-            case GET_BOOKING -> readBookingId();
-            case LOAD_DEPARTURE -> readTail(reader.getRemaining());
-            case SET_SALES_OPEN -> flag = reader.readBoolean();
-            case SET_SEATS_BLOCKED -> parseBlockedSeats();
-            case GET_AVAILABILITY -> parseRanges();
-            case GET_SEAT_MAP -> {
-                readTail(2);
-                checkStops(getTailByte(0), getTailByte(1));
-            }
-            case GET_MANIFEST -> parseManifest();
-            case IMPORT_DEPARTURE -> {
-                importSource = DepartureState.readImportSource(reader);
-                expectedState = reader.readBoolean() ? DepartureState.read(reader) : null;
-                readTail(reader.getRemaining());
-            }
-            case WITHDRAW_DEPARTURE -> expectedState = DepartureState.read(reader);
-            case REPLACE_DEPARTURE -> parseReplacement();
-            case SUSPEND_DEPARTURE -> parseImportConditions();
-            case SET_DELAY -> delayMinutes = Varints.readInRange(reader, "delayMinutes", 0, Limits.MAX_DELAY_MINUTES);
-            case RETIRE_DEPARTURE -> confirmedBookingCount = 0;
-            case RETIRE_WITH_BOOKINGS ->
-                confirmedBookingCount = Varints.readInRange(reader, "confirmedBookingCount", 0, Integer.MAX_VALUE);
-            case LIST_DEPARTURES -> filter = DepartureFilter.read(reader);
-            case GET_STORED_DEFINITION -> definitionHash = reader.readInt();
-            case SCAN_BOOKINGS -> checkRange("pageIndex", reader.readInt(), 0, Integer.MAX_VALUE);
-            case SCAN_DEPARTURES -> {
-                filter = DepartureFilter.read(reader);
-                checkRange("pageIndex", reader.readInt(), 0, Integer.MAX_VALUE);
-            }
-            case GET_DEPARTURE, GET_TAGGED_DEPARTURE, GET_IMPORT_FENCE, GET_IMPORT_RECORD, GET_SUMMARIES -> {}
-        }
+    OperationHandler getHandler() {
+        return OperationHandlers.getHandler(outerOpcode);
+    }
+
+    /** Returns the handler of {@link #opcode}. */
+    OperationHandler getInnerHandler() {
+        return OperationHandlers.getHandler(opcode);
+    }
+
+    int getSinceVersion() {
+        return Math.max(outerOpcode.getSinceVersion(), opcode.getSinceVersion());
     }
 
     long getPartMask(int keyIndex) {
@@ -230,127 +203,22 @@ final class Request {
         return value;
     }
 
-    private void parseFence(int departureCount) {
-        keyCount = checkRange("keyCount", keyCount, departureCount + 1, departureCount + 1) - 1;
-        importId = reader.readLong();
-        expectedFence = ImportFence.read(reader);
-        if (importId == 0) {
-            throw new MalformedMessageException("importId=0 is invalid in a fenced command");
-        }
-    }
-
-    private void parseFencedCommand() {
-        boolean hasRecord = opcode == Opcode.RECORDED_IMPORT;
-        parseFence(1);
-        opcode = Opcode.read(reader);
-        if (!opcode.canBeFenced()) {
-            throw new MalformedMessageException("opcode=%s is invalid in a fenced command".formatted(opcode));
-        }
-        if (hasRecord) {
-            parseImportRecord(0, Limits.MAX_DEPARTURE_RECORD_BYTES);
-            keepsStatus = reader.readBoolean();
-        }
-        parseFields();
-    }
-
-    private void parseConditionalCommand() {
-        precondition = Precondition.read(reader);
-        opcode = Opcode.read(reader);
-        if (!opcode.canBeConditional()) {
-            throw new MalformedMessageException("opcode=%s takes no precondition".formatted(opcode));
-        }
-        parseFields();
-    }
-
-    private void parseImportRecord(int minBytes, int maxBytes) {
-        importRecord = reader.readSizedBytes();
-        checkRange("record length", importRecord.length, minBytes, maxBytes);
-    }
-
-    private void parseImportConditions() {
-        importSource = DepartureState.readImportSource(reader);
-        expectedState = DepartureState.read(reader);
-        flag = reader.readBoolean();
-    }
-
-    private void parseReplacement() {
-        parseImportConditions();
-        newStopIndexes = new int[checkRange("stop count", reader.readUnsignedByte(), 2, Limits.MAX_STOPS)];
-        Arrays.setAll(newStopIndexes, _ -> reader.readUnsignedByte() - 1);
-        readTail(reader.getRemaining());
-    }
-
-    private void parseNewBooking() {
-        readBookingId();
-        readLines();
-        if (opcode == Opcode.HOLD) {
-            readHoldMillis();
-            readTail(0);
-        } else {
-            readDetails();
-        }
-    }
-
-    private void parseBookingUpdate() {
-        readBookingId();
-        expectedVersion = Varints.readInRange(reader, "expectedVersion", Command.ANY_VERSION, Integer.MAX_VALUE);
-        switch (opcode) {
-            case PURCHASE -> readDetails();
-            case EXTEND -> readHoldMillis();
-            case CANCEL -> readLineMask();
-            case EXCHANGE -> {
-                readLineMask();
-                referenceKeyCount = readByte("referenceKeyCount", 1, keyCount);
-                readLines();
-                flag = reader.readBoolean();
-                if (flag) {
-                    readDetails();
-                }
-            }
-            default -> {} // The other updates have no further fields.
-        }
-    }
-
-    private void parseBlockedSeats() {
-        definitionHash = reader.readInt();
-        flag = reader.readBoolean();
-        elementCount = Varints.readInRange(reader, "seatCount", 1, Limits.MAX_SEATS_PER_DEPARTURE);
-        readTail(elementCount * Character.BYTES);
-        for (int index = 0; index < elementCount; index++) {
-            checkRange("seat", getTailSeat(index), 0, MAX_PACKED_SEAT);
-        }
-    }
-
-    /** Each range is three bytes: key index, fromStop and toStop. */
-    private void parseRanges() {
-        elementCount = readByte("rangeCount", 1, Limits.MAX_AVAILABILITY_RANGES);
-        readTail(3 * elementCount);
-        for (int index = 0; index < tailLength; index += 3) {
-            checkRange("keyIndex", getTailByte(index), 0, keyCount - 1);
-            checkStops(getTailByte(index + 1), getTailByte(index + 2));
-        }
-    }
-
-    private void parseManifest() {
-        maxBookingCount = Varints.readInRange(reader, "maxBookingCount", 1, Limits.MAX_MANIFEST_PAGE_BOOKINGS);
-        flag = reader.readBoolean();
-        hasCursor = reader.readBoolean();
-        if (hasCursor) {
-            readBookingId();
-        }
-    }
-
-    private void readBookingId() {
+    void readBookingId() {
         checkRange("keyCount", keyCount, 1, MAX_BOOKING_KEY_COUNT);
         idHigh = reader.readLong();
         idLow = reader.readLong();
     }
 
-    private void readHoldMillis() {
+    void readBookingUpdate() {
+        readBookingId();
+        expectedVersion = Varints.readInRange(reader, "expectedVersion", Command.ANY_VERSION, Integer.MAX_VALUE);
+    }
+
+    void readHoldMillis() {
         holdMillis = Varints.readInRange(reader, "holdMillis", 1, Limits.MAX_HOLD_MILLIS);
     }
 
-    private void readLineMask() {
+    void readLineMask() {
         long mask = Varints.read(reader);
         if (mask >>> Limits.MAX_LINES_PER_BOOKING != 0) {
             throw new MalformedMessageException("lineMask=%x has a line number above 31".formatted(mask));
@@ -358,16 +226,16 @@ final class Request {
         lineMask = (int) mask;
     }
 
-    private void readDetails() {
+    void readDetails() {
         readTail(checkRange("details length", reader.getRemaining(), 0, Limits.MAX_DETAILS_BYTES));
     }
 
-    private void readTail(int length) {
+    void readTail(int length) {
         tailOffset = reader.skip(length);
         tailLength = length;
     }
 
-    private void readLines() {
+    void readLines() {
         lineCount = readByte("lineCount", 1, Limits.MAX_LINES_PER_BOOKING);
         for (int index = 0; index < lineCount; index++) {
             readLine(lines[index]);
@@ -394,11 +262,11 @@ final class Request {
         }
     }
 
-    private int readByte(String name, int min, int max) {
+    int readByte(String name, int min, int max) {
         return checkRange(name, reader.readUnsignedByte(), min, max);
     }
 
-    private static void checkStops(int fromStop, int toStop) {
+    static void checkStops(int fromStop, int toStop) {
         checkRange("toStop", toStop, fromStop + 1, Limits.MAX_STOPS - 1);
     }
 }

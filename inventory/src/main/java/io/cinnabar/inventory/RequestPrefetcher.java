@@ -19,35 +19,24 @@ final class RequestPrefetcher {
             boolean isCommand = group.isCommand(index);
             if (!isCommand || !KeyedStateMachine.isKeyed(array, offset)) {
                 request.parse(array, offset, isCommand);
-                addRequest(group, index);
+                request.getHandler().prefetch(this, group, index);
             }
         }
         departures.finish(group);
     }
 
-    private void addRequest(RequestGroup group, int index) {
-        switch (request.opcode) {
-            case HOLD, BUY -> addSales(group, index);
-            case PURCHASE, EXTEND, ERASE_DETAILS, GET_BOOKING -> addLookups(group, index, false);
-            case RELEASE, CANCEL, EXCHANGE -> {
-                addLookups(group, index, true);
-                addSales(group, index);
-            }
-            case GET_AVAILABILITY -> {
-                for (int offset = 0; offset < request.tailLength; offset += 3) {
-                    departures.addCount(
-                            group.getSegment(index, request.getTailByte(offset)),
-                            group.getLogTime(index),
-                            request.getTailByte(offset + 1),
-                            request.getTailByte(offset + 2),
-                            group.getPrefetcher());
-                }
-            }
-            default -> {} // The other requests are rare, or read memory in sequence.
+    void addCounts(RequestGroup group, int index) {
+        for (int offset = 0; offset < request.tailLength; offset += 3) {
+            departures.addCount(
+                    group.getSegment(index, request.getTailByte(offset)),
+                    group.getLogTime(index),
+                    request.getTailByte(offset + 1),
+                    request.getTailByte(offset + 2),
+                    group.getPrefetcher());
         }
     }
 
-    private void addLookups(RequestGroup group, int index, boolean freesSeats) {
+    void addLookups(RequestGroup group, int index, boolean freesSeats) {
         for (int keyIndex = 0; keyIndex < request.referenceKeyCount; keyIndex++) {
             departures.addLookup(
                     group.getSegment(index, keyIndex),
@@ -59,7 +48,7 @@ final class RequestPrefetcher {
         }
     }
 
-    private void addSales(RequestGroup group, int index) {
+    void addSales(RequestGroup group, int index) {
         for (int lineIndex = 0; lineIndex < request.lineCount; lineIndex++) {
             Request.RequestedLine requested = request.lines[lineIndex];
             departures.addSale(

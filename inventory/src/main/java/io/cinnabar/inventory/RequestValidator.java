@@ -9,9 +9,9 @@ import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Parts;
 
-/** The checks that a parsed request passes once, before the log: above all, that it declares what it may touch. */
+/** The checks that handlers apply to a parsed request: above all, that it declares what it may touch. */
 final class RequestValidator {
-    private static final long ALL_COACH_PARTS = Parts.toPartMask(Parts.ALL_COACHES);
+    static final long ALL_COACH_PARTS = Parts.toPartMask(Parts.ALL_COACHES);
 
     private final Request request;
 
@@ -19,63 +19,9 @@ final class RequestValidator {
         this.request = request;
     }
 
-    void validate() {
-        if (request.expectedFence != null) {
-            requireFenceKey(request.keyCount);
-            requireParts(request.keyCount, Envelope.ALL_PARTS);
-        }
-        if (request.precondition != null) {
-            requireInOnlyKey(Envelope.ALL_PARTS);
-        }
-        switch (request.opcode) {
-            case FENCED_IMPORT, RECORDED_IMPORT, CONDITIONAL ->
-                throw new IllegalStateException("opcode=%s was not unwrapped".formatted(request.opcode));
-            case SET_FEED_RECORDS -> {}
-            case GET_IMPORT_FENCE -> {
-                requireInOnlyKey(Parts.HEADER_MASK);
-                requireFenceKey(0);
-            }
-            case HOLD, BUY, PURCHASE, EXTEND, RELEASE, CANCEL, EXCHANGE, ERASE_DETAILS, GET_BOOKING -> {
-                // The coaches of a stored booking depend on the state, so execution checks those.
-                requireInEveryKey(1L << Parts.getBookingPart(request.idHigh, request.idLow));
-                validateLines();
-            }
-            case LOAD_DEPARTURE, IMPORT_DEPARTURE -> {
-                requireInOnlyKey(Envelope.ALL_PARTS);
-                validateDefinition();
-            }
-            case REPLACE_DEPARTURE -> {
-                requireInOnlyKey(Envelope.ALL_PARTS);
-                validateDefinition();
-                int stopCount = request.decodeDefinition().stops().size();
-                for (int index : request.newStopIndexes) {
-                    Request.checkRange("new stop index", index, -1, stopCount - 1);
-                }
-            }
-            case SET_SALES_OPEN,
-                    GET_TAGGED_DEPARTURE,
-                    WITHDRAW_DEPARTURE,
-                    SUSPEND_DEPARTURE,
-                    SET_DELAY,
-                    RETIRE_DEPARTURE,
-                    RETIRE_WITH_BOOKINGS -> requireInOnlyKey(Envelope.ALL_PARTS);
-            case SET_SEATS_BLOCKED -> {
-                int coachMask = 0;
-                for (int index = 0; index < request.elementCount; index++) {
-                    coachMask |= 1 << Line.getCoachIndex(request.getTailSeat(index));
-                }
-                requireInOnlyKey(Parts.toPartMask(coachMask));
-            }
-            case GET_AVAILABILITY -> requireInEveryKey(ALL_COACH_PARTS);
-            case GET_SUMMARIES -> requireInEveryKey(Parts.BOOKING_PARTS_MASK);
-            case GET_SEAT_MAP -> requireInOnlyKey(ALL_COACH_PARTS);
-            case GET_MANIFEST, LIST_DEPARTURES, SCAN_DEPARTURES, SCAN_BOOKINGS ->
-                requireInOnlyKey(Parts.BOOKING_PARTS_MASK);
-            case GET_DEPARTURE, GET_IMPORT_RECORD, GET_STORED_DEFINITION -> requireInOnlyKey(Parts.HEADER_MASK);
-        }
-    }
-
-    private void validateLines() {
+    /** The coaches of a stored booking depend on the state, so execution checks those. */
+    void validateBooking() {
+        requireInEveryKey(1L << Parts.getBookingPart(request.idHigh, request.idLow));
         Request.checkRange(
                 "departure count", Integer.bitCount(request.getLineKeyMask()), 0, Limits.MAX_DEPARTURES_PER_BOOKING);
         for (int index = 0; index < request.lineCount; index++) {
@@ -106,7 +52,8 @@ final class RequestValidator {
     }
 
     /** A canonical encoding lets execution compare definitions by their bytes, and encode them again. */
-    private void validateDefinition() {
+    void validateDefinition() {
+        requireInOnlyKey(Envelope.ALL_PARTS);
         DepartureDefinition definition = request.decodeDefinition();
         if (!request.hasTail(DefinitionCodec.encode(definition))) {
             throw new MalformedMessageException(
@@ -119,7 +66,7 @@ final class RequestValidator {
         }
     }
 
-    private void requireFenceKey(int keyIndex) {
+    void requireFenceKey(int keyIndex) {
         if (!isFenceKey(keyIndex)) {
             throw new MalformedMessageException("keyIndex=%d must have segmentKey=%x of the import fence"
                     .formatted(keyIndex, ImportFence.SEGMENT_KEY));
@@ -130,12 +77,12 @@ final class RequestValidator {
         return Envelope.getSegmentKey(request.array, request.offset, keyIndex) == ImportFence.SEGMENT_KEY;
     }
 
-    private void requireInOnlyKey(long requiredMask) {
+    void requireInOnlyKey(long requiredMask) {
         Request.checkRange("keyCount", request.keyCount, 1, 1);
         requireInEveryKey(requiredMask);
     }
 
-    private void requireInEveryKey(long requiredMask) {
+    void requireInEveryKey(long requiredMask) {
         for (int keyIndex = 0; keyIndex < request.keyCount; keyIndex++) {
             if (isFenceKey(keyIndex) && request.opcode.isCommand()) {
                 throw new MalformedMessageException(
@@ -150,7 +97,7 @@ final class RequestValidator {
         }
     }
 
-    private void requireParts(int keyIndex, long requiredMask) {
+    void requireParts(int keyIndex, long requiredMask) {
         long partMask = request.getPartMask(keyIndex);
         if ((requiredMask & ~partMask) != 0) {
             throw new MalformedMessageException("opcode=%s needs partMask=%x at keyIndex=%d, but declares %x"

@@ -154,7 +154,7 @@ final class CommandExecutor {
 
     private static CompletableFuture<NamedResult<DescribedReceipt>> executeUpdate(
             Command.BookingUpdate update, PendingRequest<DescribedReceipt> request) {
-        return BookingFinder.followReference(update.reference(), hop -> request.execute(replaceReference(update, hop)));
+        return BookingFinder.followReference(update.reference(), hop -> request.execute(update.withReference(hop)));
     }
 
     private static CompletableFuture<NamedResult<NamedReceipt>> finishBookingRequest(
@@ -179,23 +179,5 @@ final class CommandExecutor {
 
     private static List<DepartureId> listDepartures(List<NamedLineRequest> lines) {
         return lines.stream().map(line -> line.toRange().toDepartureId()).toList();
-    }
-
-    @SuppressWarnings("NullAway") // javac drops the annotation of an array parameter from a compact constructor.
-    private static Command.BookingUpdate replaceReference(Command.BookingUpdate update, BookingReference reference) {
-        int version = update.expectedVersion();
-        return switch (update.getOpcode()) {
-            case PURCHASE -> new Command.Purchase(reference, version, ((Command.Purchase) update).details());
-            case EXTEND -> new Command.Extend(reference, version, ((Command.Extend) update).holdMillis());
-            case RELEASE -> new Command.Release(reference, version);
-            case CANCEL -> new Command.Cancel(reference, version, ((Command.Cancel) update).lineNumbers());
-            case ERASE_DETAILS -> new Command.EraseDetails(reference, version);
-            case EXCHANGE -> {
-                Command.Exchange exchange = (Command.Exchange) update;
-                yield new Command.Exchange(
-                        reference, version, exchange.lineNumbers(), exchange.lines(), exchange.details());
-            }
-            default -> throw new IllegalArgumentException("opcode=%s has no reference".formatted(update.getOpcode()));
-        };
     }
 }

@@ -57,8 +57,8 @@ final class Fingerprints {
 
     static long computeForBlock(
             DepartureId departure, List<NamedSeat> seats, boolean blocked, Precondition precondition) {
-        ByteWriter writer = new ByteWriter()
-                .writeEnum(Opcode.SET_SEATS_BLOCKED)
+        ByteWriter writer = Opcode.SET_SEATS_BLOCKED
+                .write(new ByteWriter())
                 .writeLong(departure.getSegmentKey())
                 .writeBoolean(blocked)
                 .writeList(seats, Fingerprints::writeSeat);
@@ -75,8 +75,7 @@ final class Fingerprints {
     }
 
     private static ByteWriter encodeSale(Opcode opcode, BookingId id, List<NamedLineRequest> lines) {
-        return new ByteWriter()
-                .writeEnum(opcode)
+        return opcode.write(new ByteWriter())
                 .writeLong(id.high())
                 .writeLong(id.low())
                 .writeList(lines, Fingerprints::writeLine);

@@ -7,12 +7,14 @@ import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.inventory.model.ModelResultStore.Reply;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
@@ -32,6 +34,10 @@ class ModelAgreementTests {
     private static final int SEED_COUNT = Integer.getInteger("model.seeds", 80);
     private static final int STEP_COUNT = 2000;
 
+    /** These read what other queries return, in another form, and have tests of their own. */
+    private static final EnumSet<Opcode> UNMODELED_OPCODES =
+            EnumSet.of(Opcode.SCAN_DEPARTURES, Opcode.SCAN_BOOKINGS, Opcode.GET_STORED_DEFINITION);
+
     private record Request(Command<?> command, long requestId, long deadline) {}
 
     private final Set<Object> observedOutcomes = new HashSet<>();
@@ -48,8 +54,17 @@ class ModelAgreementTests {
                 .containsAll(EnumSet.complementOf(EnumSet.of(ResultCode.RESULT_STORE_FULL, ResultCode.ID_EXPIRED)))
                 .contains((Object[]) Command.BookingUpdate.class.getPermittedSubclasses())
                 .contains((Object[]) Command.DepartureCommand.class.getPermittedSubclasses())
-                .contains(Command.SetFeedRecords.class)
-                .contains((Object[]) Query.class.getPermittedSubclasses());
+                .contains((Object[]) Query.class.getPermittedSubclasses())
+                .containsAll(EnumSet.complementOf(UNMODELED_OPCODES));
+    }
+
+    private static Opcode findOpcode(Operation<?> operation) {
+        if (operation instanceof Command<?> command) {
+            return command.getOpcode();
+        }
+        ByteWriter envelope = new ByteWriter();
+        operation.encode(envelope, 0, 0, 0);
+        return Opcode.fromCode(envelope.getArray()[Envelope.getReadBodyOffset(envelope.getArray(), 0)]);
     }
 
     private final class Comparison {
@@ -147,6 +162,9 @@ class ModelAgreementTests {
                         result.isAccepted()
                                 ? operation.getClass()
                                 : result.getRejection().cause());
+            }
+            if (result != null && result.isAccepted()) {
+                observedOutcomes.add(findOpcode(operation));
             }
             if (result instanceof Result.Accepted<?>(byte[] record)) {
                 result = new Result.Accepted<>(ByteBuffer.wrap(record));

@@ -27,7 +27,7 @@ public record BookingScan(long scanId, int pageIndex) implements Operation<ScanP
     public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
         int offset = Envelope.begin(writer, 1);
         Envelope.writeKey(writer, scanId, Parts.BOOKING_PARTS_MASK);
-        Envelope.end(writer.writeEnum(Opcode.SCAN_BOOKINGS).writeInt(pageIndex), offset);
+        Envelope.end(Opcode.SCAN_BOOKINGS.write(writer).writeInt(pageIndex), offset);
     }
 
     @Override

@@ -2,7 +2,9 @@ package io.cinnabar.protocol.inventory;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.Varints;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,11 @@ public sealed interface Command<T> extends Operation<Result<T>> {
 
     @Override
     default void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
-        RequestCodec.writeCommand(writer, this, requestIdHigh, requestIdLow, deadline);
+        DeclaredKeys keys = collectKeys();
+        int offset = keys.beginEnvelope(writer);
+        Envelope.writeCommandFields(writer, offset, requestIdHigh, requestIdLow, deadline);
+        writeFields(getOpcode().write(writer), keys);
+        Envelope.end(writer, offset);
     }
 
     @Override
@@ -41,9 +47,20 @@ public sealed interface Command<T> extends Operation<Result<T>> {
 
     Opcode getOpcode();
 
+    /** Is a part of {@link #encode}: returns every segment that the command may touch, with its parts. */
+    DeclaredKeys collectKeys();
+
+    /** Is a part of {@link #encode}: appends what follows the opcode. A departure appears only as one of {@code keys}. */
+    void writeFields(ByteWriter writer, DeclaredKeys keys);
+
     /** A command on one booking. */
     sealed interface BookingCommand extends Command<Receipt> {
         BookingId getBookingId();
+
+        @Override
+        default DeclaredKeys collectKeys() {
+            return DeclaredKeys.collect(this);
+        }
 
         /** Returns the lines to add. */
         default List<LineRequest> lines() {
@@ -65,6 +82,8 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         /** Returns the version that the booking must have, or {@link #ANY_VERSION}. */
         int expectedVersion();
 
+        BookingUpdate withReference(BookingReference newReference);
+
         @Override
         default BookingId getBookingId() {
             return reference().id();
@@ -74,6 +93,11 @@ public sealed interface Command<T> extends Operation<Result<T>> {
     /** A command on one departure. It needs the admin role. */
     sealed interface DepartureCommand extends Command<Change> {
         DepartureId departure();
+
+        @Override
+        default DeclaredKeys collectKeys() {
+            return DeclaredKeys.createSingle(departure(), Envelope.ALL_PARTS);
+        }
 
         @Override
         default Result<Change> decodeResult(ByteReader reader) {
@@ -103,6 +127,13 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public Opcode getOpcode() {
             return Opcode.HOLD;
         }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            id.write(writer);
+            RequestCodec.writeLines(writer, lines, keys);
+            Varints.write(writer, holdMillis);
+        }
     }
 
     /** Sells the seats of all {@code lines}, or of none, in one step. */
@@ -121,6 +152,13 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public Opcode getOpcode() {
             return Opcode.BUY;
         }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            id.write(writer);
+            RequestCodec.writeLines(writer, lines, keys);
+            writer.writeBytes(details);
+        }
     }
 
     /** Purchases a hold that has not expired. */
@@ -138,6 +176,16 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public Opcode getOpcode() {
             return Opcode.PURCHASE;
         }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            RequestCodec.writeBookingFields(writer, this).writeBytes(details);
+        }
+
+        @Override
+        public Purchase withReference(BookingReference newReference) {
+            return new Purchase(newReference, expectedVersion, details);
+        }
     }
 
     /** Makes a hold expire {@code holdMillis} after the current log time, unless it already expires later. */
@@ -150,6 +198,16 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public Opcode getOpcode() {
             return Opcode.EXTEND;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            Varints.write(RequestCodec.writeBookingFields(writer, this), holdMillis);
+        }
+
+        @Override
+        public Extend withReference(BookingReference newReference) {
+            return new Extend(newReference, expectedVersion, holdMillis);
         }
     }
 
@@ -167,6 +225,16 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public Opcode getOpcode() {
             return Opcode.RELEASE;
         }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            RequestCodec.writeBookingFields(writer, this);
+        }
+
+        @Override
+        public Release withReference(BookingReference newReference) {
+            return new Release(newReference, expectedVersion);
+        }
     }
 
     /** Cancels the lines of a purchased booking that have {@code lineNumbers}, which may be {@link #ALL_LINES}. */
@@ -183,6 +251,16 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public Opcode getOpcode() {
             return Opcode.CANCEL;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            RequestCodec.writeLineMask(RequestCodec.writeBookingFields(writer, this), lineNumbers);
+        }
+
+        @Override
+        public Cancel withReference(BookingReference newReference) {
+            return new Cancel(newReference, expectedVersion, lineNumbers);
         }
     }
 
@@ -212,6 +290,22 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public Opcode getOpcode() {
             return Opcode.EXCHANGE;
         }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            RequestCodec.writeLineMask(RequestCodec.writeBookingFields(writer, this), lineNumbers);
+            RequestCodec.writeLines(writer.writeByte(reference.keys().size()), lines, keys);
+            writer.writeBoolean(details != null);
+            if (details != null) {
+                writer.writeBytes(details);
+            }
+        }
+
+        @Override
+        @SuppressWarnings("NullAway") // javac drops the annotation of an array parameter from a compact constructor.
+        public Exchange withReference(BookingReference newReference) {
+            return new Exchange(newReference, expectedVersion, lineNumbers, lines, details);
+        }
     }
 
     /** Removes a purchased booking's details from the state, and keeps its seats. It needs the admin role. */
@@ -223,6 +317,16 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public Opcode getOpcode() {
             return Opcode.ERASE_DETAILS;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            RequestCodec.writeBookingFields(writer, this);
+        }
+
+        @Override
+        public EraseDetails withReference(BookingReference newReference) {
+            return new EraseDetails(newReference, expectedVersion);
         }
     }
 
@@ -236,6 +340,11 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public Opcode getOpcode() {
             return Opcode.LOAD_DEPARTURE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            writer.writeBytes(DefinitionCodec.encode(definition));
         }
     }
 
@@ -263,6 +372,16 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public Opcode getOpcode() {
             return Opcode.IMPORT_DEPARTURE;
         }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            DefinitionCodec.writeText(writer, source);
+            writer.writeBoolean(expectedState != null);
+            if (expectedState != null) {
+                expectedState.write(writer);
+            }
+            writer.writeBytes(DefinitionCodec.encode(definition));
+        }
     }
 
     /** Closes sales of a departure that has left an import's timetable, if it has {@code expectedState}. */
@@ -270,6 +389,11 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public Opcode getOpcode() {
             return Opcode.WITHDRAW_DEPARTURE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            expectedState.write(writer);
         }
     }
 
@@ -306,6 +430,14 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public Opcode getOpcode() {
             return Opcode.REPLACE_DEPARTURE;
         }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            RequestCodec.writeImportConditions(writer, source, expectedState, requiresEmpty);
+            writer.writeByte(newStopIndexes.size());
+            newStopIndexes.forEach(index -> writer.writeByte(index + 1));
+            writer.writeBytes(DefinitionCodec.encode(definition));
+        }
     }
 
     /**
@@ -322,6 +454,11 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public Opcode getOpcode() {
             return Opcode.SUSPEND_DEPARTURE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            RequestCodec.writeImportConditions(writer, source, expectedState, requiresEmpty);
         }
     }
 
@@ -350,6 +487,17 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public Opcode getOpcode() {
             return Opcode.FENCED_IMPORT;
         }
+
+        @Override
+        public DeclaredKeys collectKeys() {
+            return DeclaredKeys.collectFenced(command.collectKeys());
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            expectedFence.write(writer.writeLong(importId));
+            command.writeFields(command.getOpcode().write(writer), keys);
+        }
     }
 
     /** Executes an operator's {@code command} only if its departure satisfies {@code precondition}. */
@@ -368,6 +516,12 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public Opcode getOpcode() {
             return Opcode.CONDITIONAL;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            precondition.write(writer);
+            command.writeFields(command.getOpcode().write(writer), keys);
         }
     }
 
@@ -393,6 +547,18 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public Opcode getOpcode() {
             return Opcode.RECORDED_IMPORT;
         }
+
+        @Override
+        public DeclaredKeys collectKeys() {
+            return fenced.collectKeys();
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            fenced.expectedFence().write(writer.writeLong(fenced.importId()));
+            fenced.command().getOpcode().write(writer).writeSizedBytes(record).writeBoolean(keepsStatus);
+            fenced.command().writeFields(writer, keys);
+        }
     }
 
     /** Replaces the records of all feeds, which the replicas do not interpret. Fenced as a {@link FencedImport} is. */
@@ -411,6 +577,17 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public Result<Change> decodeResult(ByteReader reader) {
             return ResultCodec.readResult(reader, value -> value.readEnum(Change.values()));
         }
+
+        @Override
+        public DeclaredKeys collectKeys() {
+            return DeclaredKeys.collectFenced(new DeclaredKeys(0));
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            expectedFence.write(writer.writeLong(importId));
+            writer.writeSizedBytes(records);
+        }
     }
 
     /** Sets how late the train runs. Each stop stays on sale, and the departure exists, for that much longer. */
@@ -423,6 +600,11 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public Opcode getOpcode() {
             return Opcode.SET_DELAY;
         }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            Varints.write(writer, delayMinutes);
+        }
     }
 
     /** Opens or closes sales. */
@@ -430,6 +612,11 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public Opcode getOpcode() {
             return Opcode.SET_SALES_OPEN;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            writer.writeBoolean(open);
         }
     }
 
@@ -448,6 +635,17 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public Opcode getOpcode() {
             return Opcode.SET_SEATS_BLOCKED;
+        }
+
+        @Override
+        public DeclaredKeys collectKeys() {
+            return DeclaredKeys.createSingle(departure, Parts.toPartMask(Seat.getCoachMask(seats)));
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            Varints.write(writer.writeInt(definitionHash).writeBoolean(blocked), seats.size());
+            Seat.writeAll(writer, seats);
         }
     }
 
@@ -469,6 +667,13 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public Opcode getOpcode() {
             return confirmedBookingCount == 0 ? Opcode.RETIRE_DEPARTURE : Opcode.RETIRE_WITH_BOOKINGS;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            if (getOpcode() == Opcode.RETIRE_WITH_BOOKINGS) {
+                Varints.write(writer, confirmedBookingCount);
+            }
         }
     }
 

@@ -5,7 +5,7 @@ import io.cinnabar.protocol.Envelope;
 import java.util.List;
 
 /** The distinct segments of one request in order of first use, each with the union of its part masks. */
-final class DeclaredKeys {
+public final class DeclaredKeys {
     /** Pairs of a segment key and a part mask. */
     private final long[] entries;
 
@@ -33,6 +33,21 @@ final class DeclaredKeys {
                     line instanceof LineRequest.NamedSeats named ? Seat.getCoachMask(named.seats()) : Parts.ALL_COACHES;
             keys.add(line.departure().getSegmentKey(), bookingPartMask | Parts.toPartMask(coachMask));
         }
+        return keys;
+    }
+
+    static DeclaredKeys createSingle(DepartureId departure, long partMask) {
+        DeclaredKeys keys = new DeclaredKeys(1);
+        keys.add(departure.getSegmentKey(), partMask);
+        return keys;
+    }
+
+    /** Returns the keys of a command, followed by that of the import fence. */
+    static DeclaredKeys collectFenced(DeclaredKeys commandKeys) {
+        DeclaredKeys keys = new DeclaredKeys(commandKeys.count + 1);
+        System.arraycopy(commandKeys.entries, 0, keys.entries, 0, 2 * commandKeys.count);
+        keys.count = commandKeys.count;
+        keys.add(ImportFence.SEGMENT_KEY, Envelope.ALL_PARTS);
         return keys;
     }
 

@@ -20,7 +20,7 @@ public record DefinitionLookup(DefinitionKey key) implements Operation<Optional<
     public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
         int offset = Envelope.begin(writer, 1);
         Envelope.writeKey(writer, key.segmentKey(), Parts.HEADER_MASK);
-        Envelope.end(writer.writeEnum(Opcode.GET_STORED_DEFINITION).writeInt(key.definitionHash()), offset);
+        Envelope.end(Opcode.GET_STORED_DEFINITION.write(writer).writeInt(key.definitionHash()), offset);
     }
 
     @Override

@@ -17,7 +17,7 @@ public record DepartureLookup(long segmentKey) implements Operation<Optional<Dep
     public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
         int offset = Envelope.begin(writer, 1);
         Envelope.writeKey(writer, segmentKey, Parts.HEADER_MASK);
-        Envelope.end(writer.writeEnum(Opcode.GET_DEPARTURE), offset);
+        Envelope.end(Opcode.GET_DEPARTURE.write(writer), offset);
     }
 
     @Override

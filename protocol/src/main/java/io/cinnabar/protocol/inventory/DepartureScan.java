@@ -18,7 +18,7 @@ public record DepartureScan(DepartureFilter filter, long scanId, int pageIndex)
     public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
         int offset = Envelope.begin(writer, 1);
         Envelope.writeKey(writer, scanId, Parts.BOOKING_PARTS_MASK);
-        filter.write(writer.writeEnum(Opcode.SCAN_DEPARTURES));
+        filter.write(Opcode.SCAN_DEPARTURES.write(writer));
         Envelope.end(writer.writeInt(pageIndex), offset);
     }
 

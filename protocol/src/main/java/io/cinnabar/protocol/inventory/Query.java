@@ -34,7 +34,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
             for (BookingReference.Key key : reference.keys()) {
                 Envelope.writeKey(writer, key.segmentKey(), reference.id().getPartMask());
             }
-            reference.id().write(writer.writeEnum(Opcode.GET_BOOKING));
+            reference.id().write(Opcode.GET_BOOKING.write(writer));
             Envelope.end(writer, offset);
         }
 
@@ -58,7 +58,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
                 keys.add(range.departure().getSegmentKey(), Parts.toPartMask(Parts.ALL_COACHES));
             }
             int offset = keys.beginEnvelope(writer);
-            writer.writeEnum(Opcode.GET_AVAILABILITY).writeByte(ranges.size());
+            Opcode.GET_AVAILABILITY.write(writer).writeByte(ranges.size());
             for (LegRange range : ranges) {
                 writer.writeByte(keys.indexOf(range.departure().getSegmentKey()))
                         .writeByte(range.fromStop())
@@ -157,7 +157,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
         public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
             int offset = Envelope.begin(writer, 1);
             Envelope.writeKey(writer, cursor, Parts.BOOKING_PARTS_MASK);
-            filter.write(writer.writeEnum(Opcode.LIST_DEPARTURES));
+            filter.write(Opcode.LIST_DEPARTURES.write(writer));
             Envelope.end(writer, offset);
         }
 
@@ -173,7 +173,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
         public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
             int offset = Envelope.begin(writer, 1);
             Envelope.writeKey(writer, ImportFence.SEGMENT_KEY, Parts.HEADER_MASK);
-            Envelope.end(writer.writeEnum(Opcode.GET_IMPORT_FENCE), offset);
+            Envelope.end(Opcode.GET_IMPORT_FENCE.write(writer), offset);
         }
 
         @Override
@@ -192,7 +192,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
             int offset = Envelope.begin(writer, 1);
             Envelope.writeKey(
                     writer, departure == null ? ImportFence.SEGMENT_KEY : departure.getSegmentKey(), Parts.HEADER_MASK);
-            Envelope.end(writer.writeEnum(Opcode.GET_IMPORT_RECORD), offset);
+            Envelope.end(Opcode.GET_IMPORT_RECORD.write(writer), offset);
         }
 
         @Override
@@ -213,7 +213,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
             DeclaredKeys keys = new DeclaredKeys(departures.size());
             departures.forEach(departure -> keys.add(departure.getSegmentKey(), Parts.BOOKING_PARTS_MASK));
             int offset = keys.beginEnvelope(writer);
-            Envelope.end(writer.writeEnum(Opcode.GET_SUMMARIES), offset);
+            Envelope.end(Opcode.GET_SUMMARIES.write(writer), offset);
         }
 
         @Override
@@ -229,7 +229,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
     private static int beginEnvelope(ByteWriter writer, DepartureId departure, long partMask, Opcode opcode) {
         int offset = Envelope.begin(writer, 1);
         Envelope.writeKey(writer, departure.getSegmentKey(), partMask);
-        writer.writeEnum(opcode);
+        opcode.write(writer);
         return offset;
     }
 }

@@ -1,0 +1,58 @@
+package io.cinnabar.inventory;
+
+import io.cinnabar.protocol.inventory.Opcode;
+
+/** The handler of each opcode. */
+final class OperationHandlers {
+    private static final OperationHandler[] BY_CODE = new OperationHandler[Opcode.CODE_COUNT];
+
+    static {
+        for (Opcode opcode : Opcode.values()) {
+            BY_CODE[opcode.getCode()] = createHandler(opcode);
+        }
+    }
+
+    private OperationHandlers() {}
+
+    static OperationHandler getHandler(Opcode opcode) {
+        return BY_CODE[opcode.getCode()];
+    }
+
+    /** It has no default, so an opcode without a handler does not compile. */
+    private static OperationHandler createHandler(Opcode opcode) {
+        return switch (opcode) {
+            case HOLD -> new BookingHandlers.Hold();
+            case BUY -> new BookingHandlers.Buy();
+            case PURCHASE -> new BookingHandlers.Purchase();
+            case EXTEND -> new BookingHandlers.Extend();
+            case RELEASE -> new BookingHandlers.Release();
+            case CANCEL -> new BookingHandlers.Cancel();
+            case EXCHANGE -> new BookingHandlers.Exchange();
+            case ERASE_DETAILS -> new BookingHandlers.EraseDetails();
+            case LOAD_DEPARTURE -> new DepartureHandlers.Load();
+            case SET_SALES_OPEN -> new DepartureHandlers.SetSalesOpen();
+            case SET_DELAY -> new DepartureHandlers.SetDelay();
+            case SET_SEATS_BLOCKED -> new DepartureHandlers.SetSeatsBlocked();
+            case CONDITIONAL -> new DepartureHandlers.Conditional();
+            case RETIRE_DEPARTURE, RETIRE_WITH_BOOKINGS -> new DepartureHandlers.Retire();
+            case IMPORT_DEPARTURE -> new ImportHandlers.Import();
+            case WITHDRAW_DEPARTURE -> new ImportHandlers.Withdraw();
+            case REPLACE_DEPARTURE -> new ImportHandlers.Replace();
+            case SUSPEND_DEPARTURE -> new ImportHandlers.Suspend();
+            case FENCED_IMPORT, RECORDED_IMPORT -> new ImportHandlers.FencedImport();
+            case SET_FEED_RECORDS -> new ImportHandlers.SetFeedRecords();
+            case LIST_DEPARTURES, SCAN_DEPARTURES -> new QueryHandlers.ListDepartures();
+            case GET_BOOKING -> new QueryHandlers.GetBooking();
+            case GET_AVAILABILITY -> new QueryHandlers.GetAvailability();
+            case GET_SEAT_MAP -> new QueryHandlers.GetSeatMap();
+            case GET_MANIFEST -> new QueryHandlers.GetManifest();
+            case GET_DEPARTURE -> new QueryHandlers.GetDeparture();
+            case GET_IMPORT_FENCE -> new QueryHandlers.GetImportFence();
+            case GET_SUMMARIES -> new QueryHandlers.GetSummaries();
+            case GET_TAGGED_DEPARTURE -> new QueryHandlers.GetTaggedDeparture();
+            case GET_IMPORT_RECORD -> new QueryHandlers.GetImportRecord();
+            case GET_STORED_DEFINITION -> new QueryHandlers.GetStoredDefinition();
+            case SCAN_BOOKINGS -> new QueryHandlers.ScanBookings();
+        };
+    }
+}

@@ -1,0 +1,12 @@
+package io.cinnabar.inventory;
+
+/** What {@link OperationHandler}s execute with: the components of one state machine instance. */
+final class Operations {
+    final Workspace workspace = new Workspace();
+    final ResultEncoder encoder = new ResultEncoder(workspace);
+    private final LineAllocator allocator = new LineAllocator(workspace);
+    final SellCommands sell = new SellCommands(workspace, allocator);
+    final AfterSaleCommands afterSale = new AfterSaleCommands(workspace, allocator);
+    final DepartureCommands operate = new DepartureCommands(workspace);
+    final Queries queries = new Queries(workspace, encoder);
+}
