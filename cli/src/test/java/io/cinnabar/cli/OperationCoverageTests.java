@@ -56,11 +56,14 @@ class OperationCoverageTests {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"GET_STORED_DEFINITION", "SCAN_BOOKINGS"})
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"GET_STORED_DEFINITION", "SCAN_BOOKINGS"})
     void operationHasASubcommandAndARoute(Opcode opcode) throws IOException {
         Exposure exposure = getExposure(opcode);
 
-        assertThat(Main.createCommandLine(exposure.subcommand()).getSubcommands()).containsKey(exposure.subcommand());
+        assertThat(Main.createCommandLine(exposure.subcommand()).getSubcommands())
+                .containsKey(exposure.subcommand());
         if (exposure.path() != null) {
             String operationPattern =
                     "\n  %s:\n(?:    .*\n)*?    %s:\n".formatted(Pattern.quote(exposure.path()), exposure.method());

@@ -60,6 +60,11 @@ final class SimulatedFence {
         return table.isReplaced();
     }
 
+    /** Without one, each side would refuse and answer the other's hello for ever, since no connection closes here. */
+    boolean hasCommonVersion(PeerHello hello) {
+        return createHello(hello.senderId()).versions().overlaps(hello.versions());
+    }
+
     PeerHello createHello(int peerId) {
         return table.createHello(peerId, 0);
     }

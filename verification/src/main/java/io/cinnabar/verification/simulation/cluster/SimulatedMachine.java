@@ -284,7 +284,7 @@ public final class SimulatedMachine {
             SimulatedFence fence = requireProcess().fence();
             if (fence.tryAcceptHello(hello)) {
                 action.accept(listener);
-            } else if (!fence.isReplaced()) {
+            } else if (!fence.isReplaced() && fence.hasCommonVersion(hello)) {
                 network.sendHello(endpointId, fromEndpointId, fence.createHello(hello.senderId()));
             }
         });
