@@ -32,6 +32,8 @@ public final class StartArguments {
             "data-directory",
             "listen-address",
             "generation",
+            "site",
+            "preferred-sites",
             "workers",
             "scheduler",
             "route",
@@ -136,6 +138,8 @@ public final class StartArguments {
             case "data-directory" -> command.replica.dataDirectory = Path.of(value);
             case "listen-address" -> command.listenAddress = value;
             case "generation" -> command.generation = Long.parseLong(value);
+            case "site" -> command.siteName = value;
+            case "preferred-sites" -> command.preferredSiteNames = List.of(value.split(",", -1));
             case "workers" -> command.workerCount = Integer.parseInt(value);
             case "scheduler" -> command.scheduler = SchedulerKind.valueOf(constantName);
             case "route" -> command.route = RouteChoice.valueOf(constantName);

@@ -41,6 +41,7 @@ class StartArgumentsTests {
             strings = {
                 "",
                 "--exit-with-parent --state-memory-bytes 9000 --workers 5 --route REPLAY",
+                "--site b --preferred-sites a,b",
                 "--standby --assume-rollback true --runtime-directory /run/cinnabar",
                 "--scheduler sequential --log-format json --data-directory other --replica-id 3",
                 "--purge-interval-minutes 5 --checkpoint-log-bytes 1000 --log-retention-bytes 2000 --replicas a:1,b:2,c:3"
