@@ -164,6 +164,7 @@ public final class Maintenance {
                 minFreeBytes,
                 markers.getIntervalBytes());
         isBudgetNew = true;
+        markers.setSpareLogBytes(budget.getSpareIntervalBytes());
         storage.deferredWrites().retryWrites();
         storage.log().setSizeLimit(budget.getLogLimitBytes());
         storage.log().setMaxBytes(budget.getMaxLogBytes());

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * When the leader appends checkpoint and sweep markers. Times are log time.
  *
- * @param checkpointLogBytes the log growth that triggers a checkpoint
+ * @param checkpointLogBytes the log growth that triggers a checkpoint; details count less on a disk with spare space
  * @param minCheckpointMillis the least time between checkpoints, unless the log has grown by half its retention
  * @param maxCheckpointMillis the most time between checkpoints, which also bounds how long a divergence goes unnoticed
  * @param sweepMillis the time in which every segment is swept once

@@ -1,5 +1,6 @@
 package io.cinnabar.replica.maintenance;
 
+import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.storage.EntryType;
@@ -26,6 +27,12 @@ final class MarkerScheduler {
     /** A leader that executes appends a sweep far more often. */
     static final long SWEEP_TIMEOUT_MILLIS = 2_000;
 
+    /** A command counts at most this much toward the trigger, since details add nothing to the lines or to a replay. */
+    private static final int MAX_COUNTED_COMMAND_BYTES = 128;
+
+    /** Large commands lengthen the log between two checkpoints by at most this factor. */
+    private static final int MAX_STRETCH_FACTOR = 4;
+
     private final MaintenanceSettings settings;
     private final long retentionBytes;
     private final BiConsumer<EntryType, byte[]> proposer;
@@ -34,6 +41,8 @@ final class MarkerScheduler {
     private long logTime;
     private long checkpointTime;
     private long bytesSinceCheckpoint;
+    private long countedBytes;
+    private long spareLogBytes;
     private long minIntervalBytes;
     private long proposalExpiryTime;
     private long sweepTime;
@@ -57,11 +66,16 @@ final class MarkerScheduler {
     void onDispatched(LogEntry entry) {
         logTime = entry.logTime();
         bytesSinceCheckpoint += entry.getEncodedLength();
+        if (entry.type() == EntryType.COMMANDS && entry.payload().length > CommandBatch.HEADER_BYTES) {
+            countedBytes += Math.min(
+                    entry.getEncodedLength(), MAX_COUNTED_COMMAND_BYTES * CommandBatch.getCount(entry.payload()));
+        }
         if (entry.type() == EntryType.CHECKPOINT || checkpointTime == 0) {
             long elapsedMillis = Math.max(logTime - checkpointTime, settings.minCheckpointMillis());
             minIntervalBytes = bytesSinceCheckpoint * settings.minCheckpointMillis() / Math.max(1, elapsedMillis);
             checkpointTime = logTime;
             bytesSinceCheckpoint = 0;
+            countedBytes = 0;
             proposalExpiryTime = 0;
         }
         if (entry.type() == EntryType.DIGEST || digestTime == 0) {
@@ -78,7 +92,12 @@ final class MarkerScheduler {
         }
     }
 
-    /** Returns the log between two checkpoints at the recent rate, if neither is deferred. */
+    /** See {@link io.cinnabar.replica.storage.DiskBudget#getSpareIntervalBytes}. */
+    void setSpareLogBytes(long byteCount) {
+        spareLogBytes = byteCount;
+    }
+
+    /** Returns the log between two checkpoints at the recent rate, on a disk without spare space and if neither is deferred. */
     long getIntervalBytes() {
         return Math.min(Math.max(settings.checkpointLogBytes(), minIntervalBytes), retentionBytes / 2);
     }
@@ -132,8 +151,13 @@ final class MarkerScheduler {
         long elapsedMillis = logTime - checkpointTime;
         return elapsedMillis >= settings.maxCheckpointMillis()
                 || bytesSinceCheckpoint >= retentionBytes / 2
-                || (!isPeerRecovering
-                        && elapsedMillis >= settings.minCheckpointMillis()
-                        && bytesSinceCheckpoint >= settings.checkpointLogBytes());
+                || (!isPeerRecovering && elapsedMillis >= settings.minCheckpointMillis() && hasLogReachedTrigger());
+    }
+
+    private boolean hasLogReachedTrigger() {
+        long triggerBytes = settings.checkpointLogBytes();
+        return countedBytes >= triggerBytes
+                || bytesSinceCheckpoint / MAX_STRETCH_FACTOR >= triggerBytes
+                || bytesSinceCheckpoint - spareLogBytes >= triggerBytes;
     }
 }

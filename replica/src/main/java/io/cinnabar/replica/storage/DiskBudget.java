@@ -55,6 +55,11 @@ public record DiskBudget(
                 getSpareBytes() + Math.max(0, logBytes - KEPT_INTERVAL_COUNT * intervalBytes), getHeadroomBytes());
     }
 
+    /** Returns by how much the log between two checkpoints may exceed {@link #intervalBytes}, in space that garbage has left. */
+    public long getSpareIntervalBytes() {
+        return Math.max(0, getGarbageBudget().spareBytes()) / HEADROOM_INTERVAL_COUNT;
+    }
+
     /** Returns the size above which the log drops entries that are before the checkpoint. */
     public long getLogLimitBytes() {
         long keptBytes = Math.min(

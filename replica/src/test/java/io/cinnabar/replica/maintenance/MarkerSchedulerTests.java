@@ -2,6 +2,7 @@ package io.cinnabar.replica.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.partition.Partition;
@@ -54,6 +55,32 @@ class MarkerSchedulerTests {
             }
             assertThat(logTime - startTime).isEqualTo(expectedMillis);
         }
+    }
+
+    /** Each entry has 1 MiB, and arrives after one second. */
+    @ParameterizedTest
+    @CsvSource({"10000, 1000, 8", "4096, 1000, 16", "100, 1000, 32", "100, 5, 13", "100, 0, 8"})
+    void largeCommandsStretchTheIntervalAsFarAsTheDiskAllows(
+            int commandCount, long spareMebibytes, int expectedEntryCount) {
+        List<EntryType> proposals = new ArrayList<>();
+        MarkerScheduler markers = new MarkerScheduler(
+                MaintenanceSettings.DEFAULT.withCheckpointLogBytes(8 << 20),
+                RETENTION_BYTES,
+                (type, _) -> proposals.add(type),
+                () -> FormatVersion.CURRENT);
+        markers.setSpareLogBytes(spareMebibytes << 20);
+        CommandBatch.Builder builder = new CommandBatch.Builder();
+        builder.add(new byte[1 << 20], 0, 1 << 20, commandCount);
+        byte[] payload = builder.build(1, 1);
+        markers.onDispatched(new LogEntry(1, 1, 1, EntryType.CHECKPOINT, new byte[0]));
+
+        int entryCount = 0;
+        while (!proposals.contains(EntryType.CHECKPOINT)) {
+            markers.onDispatched(new LogEntry(1, 1, 1000L * ++entryCount, EntryType.COMMANDS, payload));
+            markers.proposeDueMarkers(false, false);
+        }
+
+        assertThat(entryCount).isEqualTo(expectedEntryCount);
     }
 
     @ParameterizedTest
