@@ -21,7 +21,7 @@ import org.agrona.BitUtil;
 final class VictimSelector {
 
     /** A collection scans all images, so it frees this fraction of the limit at once. */
-    private static final int HYSTERESIS_DIVISOR = 4;
+    private static final int HYSTERESIS_DIVISOR = 8;
 
     /** A scan costs about as much as copying this fraction of the state. */
     private static final int SCAN_COST_DIVISOR = 16;
@@ -34,6 +34,7 @@ final class VictimSelector {
 
     private final StoreSettings settings;
     private final List<FileUsage> usages;
+    private final long lastId;
     private long stateBytes;
     private long garbageBytes;
     private long liveRecordCount;
@@ -43,6 +44,8 @@ final class VictimSelector {
         private final DataFile file;
         private long liveBytes;
         private long liveRecordCount;
+        private long recordCount;
+        private double idSum;
 
         FileUsage(DataFile file) {
             this.file = file;
@@ -65,8 +68,11 @@ final class VictimSelector {
             usage.liveBytes +=
                     Math.round(liveShare * BitUtil.align(run.getExtent().length(), FileSystem.BLOCK_BYTES));
             usage.liveRecordCount += Math.round(liveShare * run.getRecordCount());
+            usage.recordCount += run.getRecordCount();
+            usage.idSum += (run.getFirstId() + run.getLastId()) / 2.0 * run.getRecordCount();
         }
         usages = new ArrayList<>(usagesByFile.values());
+        lastId = runs.isEmpty() ? 0 : runs.getLast().getLastId();
         stateBytes = imageBytes;
         for (FileUsage usage : usages) {
             stateBytes += usage.liveBytes;
@@ -75,7 +81,7 @@ final class VictimSelector {
         }
     }
 
-    /** Returns the sparsest files if there is too much garbage, and then some expired files if {@code mayPurge}. */
+    /** Returns the cheapest files if there is too much garbage, and then some expired files if {@code mayPurge}. */
     SequencedSet<DataFile> selectFiles(GarbageBudget budget, boolean mayPurge) {
         SequencedSet<DataFile> files = selectSparseFiles(budget);
         long remainingBytes = Math.max(stateBytes / STATE_DIVISOR, settings.fileBytes());
@@ -102,7 +108,7 @@ final class VictimSelector {
         long remainingCount = getRecordLimit();
         double maxAmplification = budget.computeMaxAmplification();
         for (FileUsage usage : listCandidates(maxAmplification)) {
-            if (freedBytes < excessBytes && remainingCount > 0) {
+            if ((freedBytes < excessBytes || usage.liveBytes == 0) && remainingCount > 0) {
                 files.add(usage.file);
                 freedBytes += usage.getGarbageBytes();
                 remainingCount -= usage.liveRecordCount;
@@ -114,13 +120,20 @@ final class VictimSelector {
         return files;
     }
 
-    /** Sorts by a copy of the keys, since a file may grow meanwhile. */
+    /**
+     * Young details die fastest, so a young file gains most from waiting; see journal/bytes-written.md. Sorts by a copy of the
+     * keys, since a file may grow meanwhile.
+     */
     private List<FileUsage> listCandidates(double maxAmplification) {
-        record Candidate(FileUsage usage, double amplification) {}
+        record Candidate(FileUsage usage, double amplification) {
+            double computeCost(long lastId) {
+                return amplification / Math.sqrt(1 + lastId - usage.idSum / usage.recordCount);
+            }
+        }
         return usages.stream()
                 .map(usage -> new Candidate(usage, (double) usage.liveBytes / usage.getGarbageBytes()))
                 .filter(candidate -> candidate.amplification <= maxAmplification && !candidate.usage.file.isDamaged())
-                .sorted(Comparator.comparingDouble(Candidate::amplification))
+                .sorted(Comparator.comparingDouble(candidate -> candidate.computeCost(lastId)))
                 .map(Candidate::usage)
                 .toList();
     }
