@@ -45,6 +45,7 @@ public final class Checkpointer {
     private final Executor background;
     private final Listener listener;
     private final DetailsCollector collector;
+    private final RecentWriteMeter recentWrites = new RecentWriteMeter();
 
     private long nowNanos;
     private boolean isYielding;
@@ -173,6 +174,7 @@ public final class Checkpointer {
     public void cancel() {
         cancelCheckpoint();
         collector.cancel();
+        recentWrites.reset();
         recountBytes = 0;
     }
 
@@ -185,7 +187,7 @@ public final class Checkpointer {
         private final FileDetailsStore details;
         private final int purgeEpoch = store.getPurgeEpoch();
         private final boolean mayScan = collector.isIdle();
-        private final GarbageBudget initialBudget = garbageBudget;
+        private final GarbageBudget initialBudget;
         private final boolean isRecountDue;
         private final TokenBucket bucket = new TokenBucket();
 
@@ -204,6 +206,8 @@ public final class Checkpointer {
         Run(Snapshot snapshot, FileDetailsStore details) {
             this.snapshot = snapshot;
             this.details = details;
+            initialBudget = garbageBudget.withUsefulBytes(
+                    recentWrites.sampleGarbageLimit(nowNanos, details.getAppendedBytes(), details.getLiveBytes()));
             isRecountDue = mayScan && details.getAppendedBytes() >= recountBytes;
         }
 

@@ -17,8 +17,11 @@ final class DetailsCollector {
     /** A collection frees this many bytes for each byte of new details. */
     private static final double SPEEDUP = 1.5;
 
-    /** Without new details, a collection that is no purge reads at this fraction of a checkpoint's rate. */
+    /** Without new details, a collection that is no purge reads at least at this fraction of a checkpoint's rate. */
     private static final int IDLE_RATE_DIVISOR = 8;
+
+    /** It also reads the size of the live details in this time, so that a large state is compact soon after a peak. */
+    private static final int IDLE_PASS_SECONDS = 150;
 
     private final CheckpointStore store;
     private final CheckpointSettings settings;
@@ -100,8 +103,11 @@ final class DetailsCollector {
             return;
         }
         long bytesPerSecond = settings.writeBytesPerSecond();
-        bucket.refill(
-                nowNanos, collection.isPurging() ? bytesPerSecond : Math.ceilDiv(bytesPerSecond, IDLE_RATE_DIVISOR));
+        long idleBytesPerSecond = Math.clamp(
+                current.details.getLiveBytes() / IDLE_PASS_SECONDS,
+                Math.ceilDiv(bytesPerSecond, IDLE_RATE_DIVISOR),
+                bytesPerSecond);
+        bucket.refill(nowNanos, collection.isPurging() ? bytesPerSecond : idleBytesPerSecond);
         long appendedBytes = current.details.getAppendedBytes();
         if (!collection.canMove()) {
             // Making up for the wait at once would saturate the disk.

@@ -5,12 +5,17 @@ package io.cinnabar.engine.details;
  *
  * @param spareBytes by how much the garbage may grow; if negative, by how much it must shrink
  * @param headroomBytes how far {@code spareBytes} can fall below zero until the disk is full
+ * @param usefulBytes the garbage that saves enough copying at the present load to be worth its space
  */
-public record GarbageBudget(long spareBytes, long headroomBytes) {
+public record GarbageBudget(long spareBytes, long headroomBytes, long usefulBytes) {
     public static final GarbageBudget UNLIMITED = withoutUrgency(Long.MAX_VALUE);
 
     private static final int NORMAL_AMPLIFICATION = 4;
     private static final int FULL_DISK_AMPLIFICATION = 64;
+
+    public GarbageBudget(long spareBytes, long headroomBytes) {
+        this(spareBytes, headroomBytes, Long.MAX_VALUE);
+    }
 
     /** Returns a budget whose collections copy no more for each byte freed than those of a large disk. */
     public static GarbageBudget withoutUrgency(long spareBytes) {
@@ -18,7 +23,11 @@ public record GarbageBudget(long spareBytes, long headroomBytes) {
     }
 
     public GarbageBudget subtractBytes(long byteCount) {
-        return new GarbageBudget(spareBytes - byteCount, headroomBytes);
+        return new GarbageBudget(spareBytes - byteCount, headroomBytes, usefulBytes);
+    }
+
+    public GarbageBudget withUsefulBytes(long byteCount) {
+        return new GarbageBudget(spareBytes, headroomBytes, byteCount);
     }
 
     /**

@@ -23,6 +23,9 @@ final class VictimSelector {
     /** A collection scans all images, so it frees this fraction of the limit at once. */
     private static final int HYSTERESIS_DIVISOR = 8;
 
+    /** However low the load is, this fraction of the state may be garbage. */
+    private static final int IDLE_GARBAGE_DIVISOR = 8;
+
     /** A scan costs about as much as copying this fraction of the state. */
     private static final int SCAN_COST_DIVISOR = 16;
 
@@ -98,7 +101,9 @@ final class VictimSelector {
 
     private SequencedSet<DataFile> selectSparseFiles(GarbageBudget budget) {
         SequencedSet<DataFile> files = new LinkedHashSet<>();
-        long allowedBytes = stateBytes * settings.garbagePercent() / 100;
+        long allowedBytes = Math.min(
+                stateBytes * settings.garbagePercent() / 100,
+                Math.max(budget.usefulBytes(), stateBytes / IDLE_GARBAGE_DIVISOR));
         long limitBytes = Math.clamp(garbageBytes + Math.min(budget.spareBytes(), allowedBytes), 0, allowedBytes);
         if (garbageBytes <= limitBytes) {
             return files;

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileDetailsStoreTests {
-    private static final StoreSettings SETTINGS = new StoreSettings(1 << 20, 4096, 256 << 10, 25);
+    private static final StoreSettings SETTINGS = new StoreSettings(1 << 20, 4096, 256 << 10, 100);
     private static final long[] IDS =
             LongStream.rangeClosed(1, 6000).map(number -> 3 * number).toArray();
     private static final long POSITION = IDS[IDS.length - 1];
@@ -67,16 +67,24 @@ class FileDetailsStoreTests {
         }
     }
 
-    /** A tenth of each file is garbage, and the disk is full at {@code spareBytes} = -1,000,000. */
+    /** The disk is full at {@code spareBytes} = -1,000,000, unless garbage is collected. */
     @ParameterizedTest
-    @CsvSource({"-500000, false", "-900000, true", "-5000000, true"})
-    void scatteredGarbageIsCollectedOnlyOnANearlyFullDisk(long spareBytes, boolean isCollected) {
+    @CsvSource({
+        "10, -500000, 9000000, false",
+        "10, -900000, 9000000, true",
+        "10, -5000000, 9000000, true",
+        "22, 9000000, 9000000, false",
+        "22, 9000000, 0, true"
+    })
+    void scatteredGarbageIsCollectedOnANearlyFullDiskOrAtALowLoad(
+            int garbagePercent, long spareBytes, long usefulBytes, boolean isCollected) {
         Arrays.stream(IDS).forEach(id -> append(details, id));
         commit(store, details, POSITION);
         Arrays.stream(IDS)
-                .filter(id -> id % 10 == 0)
+                .filter(id -> id % 100 < garbagePercent)
                 .forEach(id -> details.release(id, createBytes(id).length, true, POSITION));
-        long[] liveIds = Arrays.stream(IDS).filter(id -> id % 10 != 0).toArray();
+        long[] liveIds =
+                Arrays.stream(IDS).filter(id -> id % 100 >= garbagePercent).toArray();
         long initialBytes = store.getDiskBytes();
 
         try (DetailsCollection collection = DetailsCollection.plan(
@@ -84,7 +92,7 @@ class FileDetailsStoreTests {
                 details,
                 new DetailsCollection.MarkedState(createPoint(POSITION), 0, 0),
                 DetailsRun::getGarbageBytes,
-                new GarbageBudget(spareBytes, /* headroomBytes= */ 1_000_000),
+                new GarbageBudget(spareBytes, /* headroomBytes= */ 1_000_000, usefulBytes),
                 DetailsCollection.Order.BY_ID)) {
             if (collection != null) {
                 Arrays.stream(liveIds).forEach(id -> collection.accept(id, 0));
