@@ -13,7 +13,7 @@ public enum RestoreMethod {
     REPLACING_DIRECTORY {
         @Override
         void restoreDirectory(Path copy, Path dataDirectory) {
-            Directories.delete(dataDirectory);
+            Directories.clear(dataDirectory);
             Directories.copy(copy, dataDirectory);
         }
     },
