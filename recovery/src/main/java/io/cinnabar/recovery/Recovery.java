@@ -181,9 +181,9 @@ public final class Recovery {
                 : lastStatus;
     }
 
-    /** Returns how long a rejoin of several seconds will still take, or why it cannot end; otherwise null. */
-    public @Nullable String describeProgress() {
-        return rejoin == null ? null : rejoin.describeProgress();
+    /** Returns why the running rejoin cannot end, or null. */
+    public @Nullable String describeSlowLink() {
+        return rejoin == null ? null : rejoin.describeSlowLink();
     }
 
     /** Ends the oldest leases, from the next {@link #tick} on, while the undo logs exceed {@code byteCount}. */

@@ -140,11 +140,10 @@ final class Rejoin {
         return report;
     }
 
-    /** See {@link Recovery#describeProgress}. */
+    /** See {@link Recovery#describeSlowLink}. */
     @Nullable
-    String describeProgress() {
-        return rateMeter.describeProgress(
-                phase instanceof Transferring(Transfer transfer) ? transfer.getMissingDetailsBytes() : 0);
+    String describeSlowLink() {
+        return rateMeter.describeSlowLink();
     }
 
     boolean isRepairing() {
@@ -194,6 +193,10 @@ final class Rejoin {
         logCatchUp.sampleCommitIndex(log);
         rateMeter.sampleRates(
                 context.getNanos(), report.getReceivedBytes(), log, logCatchUp.getMode() == Mode.FOLLOWING, sources);
+        report.sampleRemainder(
+                phase instanceof Transferring(Transfer transfer) ? transfer : null,
+                (Math.max(log.commitIndex(), sources.getHighestCommitIndex()) - state.appliedIndex())
+                        * sources.getEntryBytes());
         if (probe.isRequestDue() && (needsPeers(log, state) || !log.hasLeader())) {
             sendStatusRequests();
         }

@@ -55,9 +55,9 @@ final class RejoinRateMeter {
         }
     }
 
-    /** Returns a sentence for the status, or null. {@code missingBytes} is the size of the details that have yet to arrive. */
+    /** Returns a sentence for the status, or null. */
     @Nullable
-    String describeProgress(long missingBytes) {
+    String describeSlowLink() {
         double receivedBytes = weightedFetchedBytes + weightedFollowedBytes;
         // The margin is for the entries that are on their way.
         if (receivedBytes < 0.9 * weightedCommittedBytes) {
@@ -66,11 +66,6 @@ final class RejoinRateMeter {
                             Math.round(receivedBytes / weightedSeconds),
                             Math.round(weightedCommittedBytes / weightedSeconds));
         }
-        if (missingBytes == 0 || weightedFetchedBytes < weightedSeconds || weightedSeconds == 0) {
-            return null;
-        }
-        long bytesPerSecond = Math.round(weightedFetchedBytes / weightedSeconds);
-        return "The transfer lacks %d bytes of details, which take about %d s at %d bytes/s."
-                .formatted(missingBytes, Math.ceilDiv(missingBytes, bytesPerSecond), bytesPerSecond);
+        return null;
     }
 }

@@ -3,10 +3,12 @@ package io.cinnabar.recovery;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.RecoveryStatus.Event;
 import io.cinnabar.recovery.plan.Route;
+import io.cinnabar.recovery.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,7 @@ public final class RejoinReport {
     private final long[] receivedBytes;
     private Route route = Route.NONE;
     private long changedBytes;
+    private final RemainderEstimator estimator = new RemainderEstimator();
 
     RejoinReport(RecoveryContext context) {
         this.context = context;
@@ -96,6 +99,15 @@ public final class RejoinReport {
                 events);
     }
 
+    /** Estimates the rest of {@code transfer}, or if that is null, of the {@code backlogBytes} of log that await execution. */
+    void sampleRemainder(@Nullable Transfer transfer, long backlogBytes) {
+        if (transfer != null) {
+            estimator.sampleTransfer(context.getNanos(), changedBytes, transfer.estimateMissingBytes());
+        } else {
+            estimator.sampleReplay(context.getNanos(), hasRoute() ? backlogBytes : 0);
+        }
+    }
+
     RecoveryStatus toStatus(int pendingPartitionCount) {
         List<Long> bytesByReplica = new ArrayList<>();
         for (long byteCount : receivedBytes) {
@@ -106,6 +118,7 @@ public final class RejoinReport {
                 pendingPartitionCount,
                 bytesByReplica,
                 changedBytes,
-                List.copyOf(timeline));
+                List.copyOf(timeline),
+                hasEvent("complete") ? null : estimator.getRemainder());
     }
 }

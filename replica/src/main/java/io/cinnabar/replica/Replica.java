@@ -327,7 +327,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         registry.registerAdminAction(Action.TRANSFER_LEADERSHIP, leadership::transferLeadership);
         registry.registerAdminAction(Action.VERIFY_DETAILS, state::verifyDetailsFile);
         registry.registerAdminAction(Action.FINALIZE_UPGRADE, this::finalizeUpgrade);
-        registry.addStatusWarning(recovery::describeProgress);
+        registry.addStatusWarning(recovery::describeSlowLink);
         registry.addStatusWarning(() -> state.needsDetailsRepair()
                 ? "Some details are damaged or unreadable, and no peer has supplied them yet."
                 : null);

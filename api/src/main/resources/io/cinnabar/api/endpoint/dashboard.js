@@ -126,9 +126,9 @@ function renderReplicas(cluster, requestRates) {
   }));
 }
 
-/** Returns the text and the graphic of a recovery's current step: loading partitions, and then applying the log. */
+/** Returns the text and the graphic of a recovery's current step: loading partitions, and then fetching details or applying the log. */
 function describeProgress({ status, segment_map }, commitIndex) {
-  const { route, pending_segment_count } = status.recovery;
+  const { route, pending_segment_count, changed_bytes, remainder } = status.recovery;
   if (segment_map === '') {
     return ['choosing how to recover', ''];
   }
@@ -139,6 +139,9 @@ function describeProgress({ status, segment_map }, commitIndex) {
     if (route === 'replay' && commitIndex > status.applied_index) {
       bar.max = Math.max(1, commitIndex - status.checkpoint_index);
       bar.value = Math.max(0, status.applied_index - status.checkpoint_index);
+    } else if (route === 'transfer' && remainder) {
+      bar.max = changed_bytes + remainder.missing_bytes;
+      bar.value = changed_bytes;
     }
     return [route === 'none' ? backlog : `${route}, ${backlog}`, bar];
   }
@@ -155,8 +158,10 @@ function describeProgress({ status, segment_map }, commitIndex) {
 }
 
 function describeRecovery(member, commitIndex) {
-  const { bytes_by_replica, timeline } = member.status.recovery;
-  const [text, graphic] = describeProgress(member, commitIndex);
+  const { bytes_by_replica, timeline, remainder } = member.status.recovery;
+  const [step, graphic] = describeProgress(member, commitIndex);
+  const time = remainder?.seconds === undefined ? '' : `, about ${integerFormat.format(remainder.seconds)} s`;
+  const text = remainder ? `${step}; ${formatBytes(remainder.missing_bytes)} left${time}` : step;
   const sources = bytes_by_replica.flatMap(
     (byteCount, index) => (byteCount > 0 ? [`${formatBytes(byteCount)} from replica ${index + 1}`] : []));
   const steps = timeline.map(({ name, millis }) => `${name.replaceAll('_', ' ')} ${decimalFormat.format(millis / 1000)} s`);

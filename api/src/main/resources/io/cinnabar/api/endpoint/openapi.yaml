@@ -980,6 +980,14 @@ components:
         bytes_by_replica: {type: array, items: {$ref: '#/components/schemas/Count'}}
         changed_bytes: {$ref: '#/components/schemas/Count'}
         timeline: {type: array, items: {$ref: '#/components/schemas/RecoveryEvent'}}
+        remainder:
+          description: An estimate of what a running transfer has yet to receive, or a replay to execute.
+          type: object
+          additionalProperties: false
+          required: [missing_bytes]
+          properties:
+            missing_bytes: {$ref: '#/components/schemas/Count'}
+            seconds: {type: integer, description: Absent until a rate is known.}
     RecoveryEvent:
       type: object
       additionalProperties: false

@@ -208,10 +208,15 @@ public final class StatusCommand extends AdminCommand {
             return null;
         }
         String text = "%s, %s received".formatted(recovery.route(), formatBytes(recovery.getBytesReceived()));
+        RecoveryStatus.Remainder remainder = recovery.remainder();
+        if (remainder != null) {
+            text += ", %s left".formatted(formatBytes(remainder.missingBytes()))
+                    + (remainder.seconds() == null ? "" : ", about %d s".formatted(remainder.seconds()));
+        }
         if (recovery.pendingSegmentCount() > 0) {
             return "%s, %d partitions pending".formatted(text, recovery.pendingSegmentCount());
         }
-        return progress.complete() || progress.diskStalled() ? text : text + ", unfinished";
+        return progress.complete() || progress.diskStalled() || remainder != null ? text : text + ", unfinished";
     }
 
     private static String formatBytes(long byteCount) {

@@ -54,6 +54,20 @@ public record ReplicaStatus(
         int leaderId = reader.readUnsignedByte();
         boolean isServing = reader.readBoolean();
         boolean isVoting = reader.readBoolean();
+        long commitIndex = reader.readLong();
+        long appliedIndex = reader.readLong();
+        long position = reader.readLong();
+        long lagEntries = reader.readLong();
+        long logTime = reader.readLong();
+        long checkpointIndex = reader.readLong();
+        boolean isCheckpointing = reader.readBoolean();
+        long stateBytes = reader.readLong();
+        int segmentCount = reader.readInt();
+        int repairCount = reader.readInt();
+        long startMillis = reader.readLong();
+        List<StateDigest> digests = reader.readList(StateDigest::decode);
+        RecoveryStatus recovery = RecoveryStatus.decode(reader);
+        ReplicaHealth health = ReplicaHealth.decode(reader);
         return new ReplicaStatus(
                 replicaId,
                 role,
@@ -61,20 +75,20 @@ public record ReplicaStatus(
                 leaderId,
                 isServing,
                 isVoting,
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readBoolean(),
-                reader.readLong(),
-                reader.readInt(),
-                reader.readInt(),
-                reader.readLong(),
-                reader.readList(StateDigest::decode),
-                RecoveryStatus.decode(reader),
-                ReplicaHealth.decode(reader));
+                commitIndex,
+                appliedIndex,
+                position,
+                lagEntries,
+                logTime,
+                checkpointIndex,
+                isCheckpointing,
+                stateBytes,
+                segmentCount,
+                repairCount,
+                startMillis,
+                digests,
+                recovery.decodeRemainder(reader),
+                health);
     }
 
     public void encode(ByteWriter writer) {
@@ -93,6 +107,7 @@ public record ReplicaStatus(
         recovery.encode(writer);
         // Clients ignore trailing bytes, so new fields go last.
         health.encode(writer);
+        recovery.encodeRemainder(writer);
     }
 
     /** Returns whether the replica does its whole job, so that a rolling restart may stop another one. */

@@ -76,6 +76,12 @@ final class DetailsFetcher implements Fetch.Supplier {
         return needed.getRemainingBytes();
     }
 
+    /** Is {@link #getRemainingBytes}, and about the size of the batches that have been taken and not stored. */
+    long getUnstoredBytes() {
+        int batchCount = fetchingBatchCount + writingBatchCount + (nextBatch == null || nextBatch.length == 0 ? 0 : 1);
+        return getRemainingBytes() + (long) batchCount * context.settings().chunkBytes();
+    }
+
     @Nullable
     Fetch pollUrgentFetch(Source source) {
         if (demandedIds.isEmpty() || nextBatch == null || isComplete() || !session.isDetailsSource(source)) {

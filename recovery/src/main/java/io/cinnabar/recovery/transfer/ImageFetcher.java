@@ -37,6 +37,7 @@ final class ImageFetcher implements Fetch.Supplier {
     private final List<ArrayDeque<Fetch>> rangeFetches =
             Stream.generate(ArrayDeque<Fetch>::new).limit(Partition.COUNT).toList();
     private int loadCount;
+    private long receivedBytes;
 
     ImageFetcher(RecoveryContext context, SnapshotFetch.Session session, ImageSink sink, ImageList imageList) {
         this.context = context;
@@ -63,6 +64,10 @@ final class ImageFetcher implements Fetch.Supplier {
     /** Returns the partitions that are both installed and written. */
     BitSet getFinishedPartitions() {
         return (BitSet) finished.clone();
+    }
+
+    long getReceivedBytes() {
+        return receivedBytes;
     }
 
     boolean isComplete() {
@@ -154,6 +159,7 @@ final class ImageFetcher implements Fetch.Supplier {
             int byteCount = body.getRemaining();
             boolean isLast = assembly.addChunk(body.getArray(), body.getOffset(), byteCount);
             return () -> {
+                receivedBytes += byteCount;
                 session.recordChangedBytes(byteCount);
                 if (isLast) {
                     finished.set(assembly.getPartitionNumber());

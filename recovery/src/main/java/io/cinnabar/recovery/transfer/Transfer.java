@@ -4,6 +4,7 @@ import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.ReferencedIds;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.recovery.RecoveryContext;
@@ -133,9 +134,17 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         return leases.findAgreedDigest().isPresent();
     }
 
-    /** Returns about the size of the details that the installed images refer to and that have not been requested. */
-    public long getMissingDetailsBytes() {
-        return download == null ? 0 : download.details().getRemainingBytes();
+    /** Returns about the size of the lines and details that have yet to arrive, extrapolated from the installed images. */
+    public long estimateMissingBytes() {
+        if (download == null) {
+            return 0;
+        }
+        int pendingCount = download.installer().getPendingCount();
+        long detailsBytes = download.details().getUnstoredBytes();
+        return detailsBytes
+                + (detailsBytes + download.images().getReceivedBytes())
+                        * pendingCount
+                        / Math.max(1, Partition.COUNT - pendingCount);
     }
 
     /** Returns whether details have been received and saved, so that the next transfer lacks less. */

@@ -120,6 +120,12 @@ class DashboardTests {
             browser.waitForText("#recoveries", "3 of 4");
             assertThat(browser.evaluateScript(readCells).asString()).isEqualTo("0%,100%,100%,100%");
 
+            setFirstStatus(createRecovering("transfer", 0, 5000));
+            browser.waitForText("#recoveries", "0 log entries to apply; .* left, about 12 s");
+            assertThat(browser.evaluateScript("document.querySelector('progress').position")
+                            .asDouble())
+                    .isEqualTo(0.25);
+
             setFirstStatus(createRecovering("replay", 0, 2000));
             browser.waitForText("#recoveries", "replay, 3,000 log entries to apply");
             assertThat(browser.evaluateScript("document.querySelector('progress').position")
@@ -151,7 +157,8 @@ class DashboardTests {
     }
 
     private static ReplicaStatus createRecovering(String route, int pendingCount, long appliedIndex) {
-        RecoveryStatus recovery = new RecoveryStatus(route, pendingCount, List.of(0L, 1000L), 0, List.of());
+        RecoveryStatus recovery = new RecoveryStatus(
+                route, pendingCount, List.of(0L, 1000L), 1000, List.of(), new RecoveryStatus.Remainder(3000, 12L));
         return createStatus(1, true, createHealth(SalesState.RECOVERING, false, false), appliedIndex, recovery);
     }
 

@@ -48,7 +48,13 @@ public final class Samples {
             11,
             12,
             List.of(DIGEST),
-            new RecoveryStatus("replay", 1, List.of(2L, 3L), 4, List.of(new RecoveryStatus.Event("started", 5))),
+            new RecoveryStatus(
+                    "replay",
+                    1,
+                    List.of(2L, 3L),
+                    4,
+                    List.of(new RecoveryStatus.Event("started", 5)),
+                    new RecoveryStatus.Remainder(6, 7L)),
             new ReplicaHealth(
                     SalesState.RUNNING,
                     true,

@@ -2,6 +2,7 @@ package io.cinnabar.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
@@ -164,10 +165,15 @@ class TransferProgressScenarioTests {
         startSlowTransfer();
         scenario.runMillis(6000);
 
-        assertThat(subject.getStatus().health().warnings())
-                .singleElement()
-                .asString()
-                .matches("The transfer lacks \\d+ bytes of details, which take about \\d+ s at \\d+ bytes/s.");
+        RecoveryStatus.Remainder remainder = subject.getStatus().recovery().remainder();
+        assertThat(remainder.missingBytes()).isPositive();
+
+        scenario.runMillis(500 * remainder.seconds());
+        assertThat(subject.getStatus().recovery().remainder().missingBytes())
+                .isBetween(remainder.missingBytes() / 4, remainder.missingBytes() * 3 / 4);
+        scenario.runMillis(1000 * remainder.seconds());
+        assertThat(subject.getStatus().health().isComplete()).isTrue();
+        assertThat(subject.getStatus().recovery().remainder()).isNull();
     }
 
     private void createScenario(int detailsBytes) {
