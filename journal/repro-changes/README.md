@@ -35,3 +35,12 @@ The author of that change also wrote these. Another model checked the first and 
 | [restore-rollback](restore-rollback.diff) | The two `restore-*` scripts copy while the last generation has or lacks its seal, and still require a sale before the next generation. The first version knew only `metadata-N`, and so showed nothing on 0.2.0. This one also reads `metadata`: both scripts lose a sale and sell its seat again on bd396e42, and pass on cc3bbda4. |
 | [operator-repair-rolls-back-log](operator-repair-rolls-back-log.diff), [durability-startup-damage-not-counted](durability-startup-damage-not-counted.diff) | They damage the same bytes, in every generation. |
 | [durability-retirement-restarts-transfer](durability-retirement-restarts-transfer.diff) | A transfer now omits retired details and ends early. The copy requires it to be running at the retirement, and still allows no failure. It reaches its trigger on cc3bbda4, whose sources have 0 bytes of details left, against 72 MB on bd396e42, which had fixed the bug by pinning them. |
+
+## Since a full disk accepts some commands
+
+The author of that change also wrote these.
+
+| Diff | Why the copy is as strict |
+|---|---|
+| [retry-known-k7-full-disk](retry-known-k7-full-disk.diff) | It waited until opening the sales was refused, which cannot add to the state and is now accepted. It asks `/readyz/sales` instead, and repeats the same sales. |
+| [storage-unreadable-log-sector-crash-loop](storage-unreadable-log-sector-crash-loop.diff) | Log files are larger and there is one more spare, so it writes four times the log, and requires the same distance from the end. |
