@@ -51,9 +51,6 @@
 #ifndef STALLS
 #define STALLS 0 /* times that a disk stalls, so that its log writes stay unsynced for any number of steps */
 #endif
-#ifndef LATE_CONFIRMATION
-#define LATE_CONFIRMATION 0 /* 1: a leader stays unconfirmed for any number of steps, as a forced one without a state does */
-#endif
 #ifndef PARTIAL
 #define PARTIAL 0 /* 1: a leader may send the entries of earlier terms without its own */
 #endif
@@ -267,7 +264,7 @@ inline becomeLeader(c) {
     WRITE_LOG(c, log[c] | FIRST_ENTRY(term[c]));
     electedLog[term[c]] = log[c];
     if
-    :: !LATE_CONFIRMATION && MAY_CONFIRM_LEADER(c) -> confirm(c)
+    :: MAY_CONFIRM_LEADER(c) -> confirm(c)
     :: else
     fi
 }

@@ -199,8 +199,7 @@ final class Leader implements RoleState {
         }
         previousProgress = progress;
         commitTimer.update(log.getCommitIndex(), log.getLastIndex());
-        // A lagging follower may need a skip point that only a leader with a state knows.
-        return commitTimer.isExpired() && (usablePeerCount >= context.quorumSize || context.isStateMissing());
+        return commitTimer.isExpired() && usablePeerCount >= context.quorumSize;
     }
 
     /** Hands over when the followers commit without this leader, whose disk has synced nothing for a long time. */

@@ -280,7 +280,7 @@ public final class Raft {
 
     /**
      * Returns whether this follower is behind the leader's tail, lacks its skip point, and is neither a copy, nor awaiting
-     * a repair, nor forced outside an upgrade.
+     * a repair, nor forced.
      */
     public boolean canSkip() {
         return context.getRole() instanceof Follower follower && follower.canSkip();
@@ -329,8 +329,7 @@ public final class Raft {
     }
 
     /**
-     * Reports whether only a transfer can restore the state. While true, a forced disk stays forced, and as the leader
-     * it steps down whenever commits stall.
+     * Reports whether only a transfer can restore the state. While true, a forced disk stays forced.
      */
     public void setStateMissing(boolean isStateMissing) {
         context.setStateMissing(isStateMissing);

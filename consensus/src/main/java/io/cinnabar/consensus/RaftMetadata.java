@@ -7,9 +7,6 @@ import java.security.SecureRandom;
 
 /** The persistent state of a replica apart from its log, and the two ways to create it offline. */
 public final class RaftMetadata {
-    /** Of earlier releases. It has neither forces nor the times of counters. */
-    private static final int VERSION_WITHOUT_FORCES = 1;
-
     private static final int VERSION = 2;
 
     /** What is known about the disk. Ordinals are stored, so constants may only be appended. */
@@ -41,7 +38,7 @@ public final class RaftMetadata {
     /** The wall time that came with each of {@link #witnessedCounters}. */
     final long[] witnessedMillis;
 
-    /** The random id of the last force of this disk. It is 0 without one, and for that of an earlier release. */
+    /** The random id of the last force of this disk. It is 0 without one. */
     long forceId;
 
     ForceRecords forceRecords = ForceRecords.NONE;
@@ -77,8 +74,7 @@ public final class RaftMetadata {
 
     /** Returns whether {@code metadata} is from {@link #forceVoting}, and its replica has not caught up since. */
     public static boolean isForced(byte[] metadata, int replicaCount) {
-        RaftMetadata decoded = decode(metadata, replicaCount);
-        return decoded.diskState == DiskState.FORCED && decoded.forceId != 0;
+        return decode(metadata, replicaCount).diskState == DiskState.FORCED;
     }
 
     /** Returns whether {@code metadata} exists, and records that the disk may have lost data. */
@@ -99,10 +95,9 @@ public final class RaftMetadata {
         ByteReader reader = new ByteReader(bytes);
         int version = reader.readUnsignedByte();
         int storedReplicaCount = reader.readUnsignedByte();
-        if (version < VERSION_WITHOUT_FORCES || version > VERSION || storedReplicaCount != replicaCount) {
-            throw new MalformedMessageException(
-                    "Raft metadata has version=%d and replicaCount=%d, expected 1 to %d and %d"
-                            .formatted(version, storedReplicaCount, VERSION, replicaCount));
+        if (version != VERSION || storedReplicaCount != replicaCount) {
+            throw new MalformedMessageException("Raft metadata has version=%d and replicaCount=%d, expected %d and %d"
+                    .formatted(version, storedReplicaCount, VERSION, replicaCount));
         }
         metadata.term = reader.readLong();
         metadata.votedFor = reader.readUnsignedByte();
@@ -111,14 +106,12 @@ public final class RaftMetadata {
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
             metadata.witnessedCounters[replicaId] = reader.readLong();
         }
-        if (version > VERSION_WITHOUT_FORCES) {
-            metadata.counterMillis = reader.readLong();
-            for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
-                metadata.witnessedMillis[replicaId] = reader.readLong();
-            }
-            metadata.forceId = reader.readLong();
-            metadata.forceRecords = ForceRecords.decode(reader);
+        metadata.counterMillis = reader.readLong();
+        for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
+            metadata.witnessedMillis[replicaId] = reader.readLong();
         }
+        metadata.forceId = reader.readLong();
+        metadata.forceRecords = ForceRecords.decode(reader);
         reader.requireEnd();
         return metadata;
     }

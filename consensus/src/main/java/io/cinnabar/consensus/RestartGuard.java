@@ -84,8 +84,6 @@ final class RestartGuard {
             setStale(DiskState.COPY, "its metadata file is a copy");
         } else if (restartState.isCopy() && diskState == DiskState.FORCED) {
             setStale(DiskState.STALE, "it is a copy of a forced directory, and force-vote holds only where it ran");
-        } else if (diskState == DiskState.FORCED && forceId == 0) {
-            setStale(DiskState.STALE, "an earlier release forced it, and no peer can tell whether that force was used");
         } else if (diskState == DiskState.FORCED && !metadata.getForceRecords().hasStarted(forceId)) {
             metadata.mergeForceRecords(
                     ForceRecords.create(forceId, new ForceRecords.Start(context.replicaId, context.createUniqueId())));

@@ -2,7 +2,6 @@ package io.cinnabar.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -80,19 +79,12 @@ final class ForcedCopyTests {
                 .isEqualTo(VotingState.STALE);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void forceSurvivesRestartsAndCanBeRepeated(boolean isForcedByEarlierRelease) {
+    @Test
+    void forceSurvivesRestartsAndCanBeRepeated() {
         TestCluster cluster = new TestCluster(3);
         TestReplica forced =
                 cluster.getOthers(List.of(cluster.waitUntilStable())).getFirst();
         TestDisk disk = cluster.forceVoting(forced, new TestDisk());
-        if (isForcedByEarlierRelease) {
-            disk.metadata = HexFormat.of().parseHex("0103" + "00".repeat(9) + "03" + "00".repeat(32));
-            assertThat(RaftMetadata.isForced(disk.metadata, 3)).isFalse();
-            assertThat(restartWithoutLeader(cluster, forced, disk)).isEqualTo(VotingState.STALE);
-            cluster.forceVoting(forced, disk);
-        }
         TestDisk image = disk.createImage();
 
         assertThat(restartWithoutLeader(cluster, forced, disk)).isEqualTo(VotingState.UNCONFIRMED);

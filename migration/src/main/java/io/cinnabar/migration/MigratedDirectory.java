@@ -2,6 +2,7 @@ package io.cinnabar.migration;
 
 import io.cinnabar.consensus.RaftMetadata;
 import io.cinnabar.engine.EntryFormats;
+import io.cinnabar.replica.storage.StoredRaftMetadata;
 import io.cinnabar.replica.storage.UnconvertedData;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.FileSystem;
@@ -34,7 +35,8 @@ record MigratedDirectory(
 
     /** Returns whether nothing suggests that its replica acknowledged an entry beyond the end of the log. */
     boolean hasItsLastEntries() {
-        return !log.isEndDamaged() && !RaftMetadata.isStale(directory.getMetadata(), identity.replicaCount());
+        return !log.isEndDamaged()
+                && !RaftMetadata.isStale(StoredRaftMetadata.readMetadata(directory), identity.replicaCount());
     }
 
     /** Makes this release refuse the directory, and then all earlier ones. */

@@ -77,15 +77,15 @@ public record ReplicaStorage(
                 Log.format(fileSystem);
             }
             distrustCheckpoint(fileSystem);
-            directory.writeForcedMetadata(
-                    RaftMetadata.forceVoting(directory.getMetadata(), identity.replicaCount(), wallMillis));
+            directory.writeForcedMetadata(RaftMetadata.forceVoting(
+                    StoredRaftMetadata.readMetadata(directory), identity.replicaCount(), wallMillis));
         }
     }
 
     private static boolean isForced(DataDirectory directory, DirectoryIdentity identity) {
         return directory.getCondition() != DataDirectory.Condition.COPY
                 && !directory.needsConversion()
-                && RaftMetadata.isForced(directory.getMetadata(), identity.replicaCount());
+                && RaftMetadata.isForced(StoredRaftMetadata.readMetadata(directory), identity.replicaCount());
     }
 
     private static OpenedLog openLog(FileSystem fileSystem, LogSettings settings, LogPoint point, boolean isForced) {
@@ -247,7 +247,7 @@ public record ReplicaStorage(
                 log.committedIndex(),
                 log.getLastIndex());
         RestartState restartState = new RestartState(
-                directory.getMetadata(),
+                StoredRaftMetadata.readMetadata(directory),
                 condition == DataDirectory.Condition.COPY,
                 !damages.isEmpty() || rollback != null,
                 log.committedIndex(),
