@@ -117,3 +117,17 @@ a transfer's bytes by a factor of 1.3 to 2.6, and a replay takes 1.2 to 1.8 s fo
 
 In the cycle of 19.2 s the replica lagged by under 100 ms from 7.2 s on. Seven spikes of 50 to 120 ms in the latency of all commands
 fell in the next 12 s, while its host withheld up to 2.6 cores from the replica. The probes' limit was 55 ms.
+
+## Counting the local log again
+
+With images, the planner compared only the missed log with the state. After an outage of 3 s it replayed up to 3.2 million commands of its
+own log in a cold JVM: 14.3 s and 60 processor seconds, against 5.3 s and 26 for a forced transfer. A takeover has the same problem: its first
+run, on a busy machine with 100 MB of state, had its images after 0.3 s and replayed until 4.9 s.
+
+- **The cost** of a byte of log is 8 bytes of state in a new process. The runs above give about 10 (35 ms/MB against 3 ms/MB). A state that is
+  still in memory keeps the former rule, since a transfer would discard it.
+- **The log is kept** if it lacks little, so the replica votes at once and stays a complete copy. Takeovers on separate machines, with 278 and
+  131 MB of local log, voted after 107 and 145 ms and were complete after 1.6 and 1.8 s.
+- **The rule assumes a fast link.** Reviews by a measured rate misfired twice (above), so there is only a timeout: a slow replay's time.
+- **The sources sample** about 1,000 lines of each image. Counting all took 3.8 s on an overloaded machine. The estimates for those two takeovers
+  were 383 and 263 MB, and 396 and 271 MB moved.

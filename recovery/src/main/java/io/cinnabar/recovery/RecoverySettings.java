@@ -7,7 +7,7 @@ import java.time.Duration;
  * The sizes and timeouts of recovery. The components are those that a simulation scales down.
  *
  * @param chunkBytes the target size of one response, to which the buffers are proportional
- * @param shortLogBytes a missed log up to this size is replayed, however small the state
+ * @param shortLogBytes a log up to this size is replayed on a loaded state, however small the state
  * @param maxBacklogEntries a replica with more committed entries to dispatch serves neither clients nor its state
  * @param progressIntervalNanos how often a transfer makes what it has received reusable after a crash
  * @param maxSnapshotRetainedBytes a source ends its oldest lease once its undo logs exceed this and half its images
@@ -68,6 +68,11 @@ public record RecoverySettings(
     /** Returns the bytes that one source can have in flight, which is also how far execution reads ahead. */
     public long getWindowBytes() {
         return (long) MAX_WINDOW * chunkBytes;
+    }
+
+    /** Returns {@link #shortLogBytes} for a replica that has yet to load its state. */
+    public long getShortColdLogBytes() {
+        return shortLogBytes / 4;
     }
 
     /** Returns the missed log up to which a pull delays voting too little to be worth a gap. */

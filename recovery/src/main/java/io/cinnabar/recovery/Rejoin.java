@@ -77,6 +77,11 @@ final class Rejoin {
 
     private int remainingTransferCount = MAX_TRANSFER_FAILURES;
 
+    private long transferStartNanos;
+
+    /** See {@link RoutePlanner#computeTransferTimeoutNanos}. */
+    private long transferTimeoutNanos = Long.MAX_VALUE;
+
     private long nextCheckpointNanos;
     private final long startNanos;
 
@@ -197,7 +202,8 @@ final class Rejoin {
                 phase instanceof Transferring(Transfer transfer) ? transfer : null,
                 (Math.max(log.commitIndex(), sources.getHighestCommitIndex()) - state.appliedIndex())
                         * sources.getEntryBytes());
-        if (probe.isRequestDue() && (needsPeers(log, state) || !log.hasLeader())) {
+        // While the backlog is executed, the requests make a saturated leader leave time for it.
+        if (probe.isRequestDue() && (needsPeers(log, state) || !log.hasLeader() || !servingCriterion.isMet())) {
             sendStatusRequests();
         }
         if (phase instanceof Transferring(Transfer transfer)) {
@@ -285,6 +291,7 @@ final class Rejoin {
     }
 
     private Phase startPlanning(long delayNanos, boolean isReplayStuck) {
+        transferTimeoutNanos = Long.MAX_VALUE;
         statePuller.stop();
         servingCriterion.reset();
         logCatchUp.getPuller().stop();
@@ -317,7 +324,10 @@ final class Rejoin {
             loadCheckpointIfAbsent(state);
             return new Replaying();
         }
-        RoutePlanner planner = RoutePlanner.fromStatuses(sources);
+        RoutePlanner planner = RoutePlanner.fromStatuses(
+                sources,
+                context.log().estimateBytes(getNextStateIndex(state), nextIndex - 1),
+                state.origin() == Origin.CHECKPOINT);
         boolean canReplay = !isRepairing()
                 && sources.hasEntry(nextIndex)
                 && (logCatchUp.isWithinReach(log) || sources.hasEntry(log.commitIndex() + 1));
@@ -336,9 +346,10 @@ final class Rejoin {
         sources.startSchedule(
                 route == Route.REPLAY ? planner.missedLogBytes() : planner.missingStateBytes(), context.getNanos());
         LOGGER.info(
-                "catching up by route={} from index={}: missedLogBytes={} missingStateBytes={}",
+                "catching up by route={} from index={}: localLogBytes={} missedLogBytes={} missingStateBytes={}",
                 route,
                 nextIndex,
+                planner.localLogBytes(),
                 planner.missedLogBytes(),
                 planner.missingStateBytes());
         report.recordRoute(route);
@@ -350,9 +361,17 @@ final class Rejoin {
             return new Replaying();
         }
         isMissedLogShort = canReplay && planner.missedLogBytes() <= planner.missingStateBytes();
-        if (!log.hasGap()) {
+        long timeoutNanos = canReplay && !planning.isReplayStuck()
+                ? planner.computeTransferTimeoutNanos(context.settings())
+                : Long.MAX_VALUE;
+        // A log that lacks little goes on, so the replica votes and stays a complete copy.
+        boolean isLogKept = timeoutNanos != Long.MAX_VALUE
+                && planner.missedLogBytes() <= context.settings().getMaxUnskippedBytes();
+        if (!log.hasGap() && !isLogKept) {
             logCatchUp.setMode(Mode.SUSPENDED);
         }
+        transferStartNanos = context.getNanos();
+        transferTimeoutNanos = timeoutNanos;
         return new Transferring(new Transfer(context, effects, sources, report, isReusable));
     }
 
@@ -398,6 +417,11 @@ final class Rejoin {
 
     private Phase transfer(Transferring transferring, LogView log, StateView state) {
         Transfer transfer = transferring.transfer();
+        if (!transfer.isStateVerified() && context.getNanos() - transferStartNanos > transferTimeoutNanos) {
+            LOGGER.info("the transfer is slower than a replay would be");
+            remainingTransferCount = 0;
+            transfer.cancel();
+        }
         if (state.origin() == Origin.TRANSFER) {
             resumeLogIfCommitsStall(log);
         }
@@ -513,11 +537,15 @@ final class Rejoin {
 
     /** Returns the first entry that a replay would pull from the peers. */
     private long findFirstMissingIndex(LogView log, StateView state) {
-        long nextIndex = state.origin() == Origin.CHECKPOINT
+        long unreadableIndex = context.log().findLastReadableIndex(getNextStateIndex(state)) + 1;
+        return unreadableIndex <= getLastUnloggedIndex(log) ? unreadableIndex : log.commitIndex() + 1;
+    }
+
+    /** Returns the first entry that a replay would execute. */
+    private long getNextStateIndex(StateView state) {
+        return state.origin() == Origin.CHECKPOINT
                 ? state.nextIndex()
                 : context.store().getPoint().index() + 1;
-        long unreadableIndex = context.log().findLastReadableIndex(nextIndex) + 1;
-        return unreadableIndex <= getLastUnloggedIndex(log) ? unreadableIndex : log.commitIndex() + 1;
     }
 
     /** Returns the entry before the local log. The files still show the old log while a skip is being stored. */

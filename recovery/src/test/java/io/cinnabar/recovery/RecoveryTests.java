@@ -69,8 +69,13 @@ class RecoveryTests {
     }
 
     @Test
-    void shortOutageDoesNotMoveTheState() {
-        missEntries(3, RouteChoice.AUTO, 2 * TestCluster.TAIL_LENGTH);
+    void shortOutageAfterACheckpointDoesNotMoveTheState() {
+        missEntries(3, RouteChoice.AUTO, 0);
+        subject.start();
+        cluster.verifyConvergence();
+        cluster.takeCheckpoint();
+        subject.crash();
+        cluster.commitCommands(2 * TestCluster.TAIL_LENGTH);
         restartUnderLoad();
         cluster.verifyConvergence();
         assertThat(subject.recovery.getStatus().route()).isEqualTo("replay");

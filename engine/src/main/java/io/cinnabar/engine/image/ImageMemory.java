@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ImageMemory {
     private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
     private static final int PREFAULT_BYTES = 256 << 10;
+    private static final int MIN_SAMPLED_LINES = 1024;
 
     /** Bounds the time for which a reader holds the monitor when few lines have changed. */
     static final int MAX_SCANNED_LINES = 1 << 17;
@@ -184,12 +185,15 @@ final class ImageMemory {
         return line >= endLine ? ImageVersion.END : line;
     }
 
+    /** Is an estimate from evenly spaced lines, unless the image is small. */
     synchronized int countChangedLines(long baseIndex) {
         finishCapture();
+        int lineCount = Math.min(length / Image.LINE_BYTES, stamps.getLineCapacity());
+        int stride = lineCount / MIN_SAMPLED_LINES | 1;
         int count = 0;
-        for (int line = Math.min(length / Image.LINE_BYTES, stamps.getLineCapacity()) - 1; line >= 0; line--) {
+        for (int line = 0; line < lineCount; line += stride) {
             count += stamps.isStampedAfter(line, baseIndex, lastCaptureIndex - baseIndex) || stamps.isDirty(line)
-                    ? 1
+                    ? stride
                     : 0;
         }
         return count;

@@ -131,8 +131,12 @@ public final class FetchServer {
     /** Counting the changed lines takes milliseconds, so all lines stand in for them where that changes no choice. */
     private void measureMissingState(LogPoint base, long logBytes, LongConsumer responder) {
         long detailsBytes = context.host().getDetails().getLiveBytesAfter(base.position());
+        Log log = context.log();
+        long bytesSinceBase =
+                log.estimateBytes(Math.max(log.getFirstIndex(), base.index() + 1), log.getLastReadableIndex());
         long maxBytes = context.host().getMemoryUsage().getImageBytes() + detailsBytes;
-        if (logBytes <= context.settings().shortLogBytes() || logBytes > maxBytes / RoutePlanner.LOG_BYTE_COST) {
+        if (bytesSinceBase <= context.settings().getShortColdLogBytes()
+                || logBytes > maxBytes / RoutePlanner.LOG_BYTE_COST) {
             responder.accept(maxBytes);
             return;
         }
