@@ -1,5 +1,7 @@
 package io.cinnabar.server.runtime;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import io.cinnabar.engine.memory.HugePages;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +31,14 @@ public final class JavaHeapPrefaulter {
 
     private static final long MIN_HEAP_BYTES = 128L << 20;
 
+    /** G1 takes its young regions from the end of the heap, and its old ones from the start. */
+    private static final long YOUNG_BYTES = 256L << 20;
+
+    private static final long FIRST_OLD_BYTES = 64L << 20;
+
+    /** A rejoin promotes little, so the other old regions wait until it is likely to have ended. */
+    private static final Duration OLD_DELAY = Duration.ofSeconds(6);
+
     record AddressRange(long start, long end) {}
 
     private JavaHeapPrefaulter() {}
@@ -44,9 +54,14 @@ public final class JavaHeapPrefaulter {
                 for (AddressRange range : findHeapRanges(mappings)) {
                     HugePages.tryEnable(range.start(), range.end() - range.start());
                     AtomicLong untouchedEnd = new AtomicLong(range.end());
-                    for (int index = 0; index < THREAD_COUNT; index++) {
-                        builder.start(() -> touchPages(range.start(), untouchedEnd));
-                    }
+long youngStart = Math.max(range.start(), range.end() - YOUNG_BYTES);
+for (int index = 0; index < THREAD_COUNT; index++) {
+builder.start(() -> touchPages(youngStart, untouchedEnd));
+}
+long firstOldEnd = Math.min(youngStart, range.start() + FIRST_OLD_BYTES);
+touchPages(range.start(), new AtomicLong(firstOldEnd));
+LockSupport.parkNanos(OLD_DELAY.toNanos());
+touchPages(firstOldEnd, new AtomicLong(youngStart));
                 }
             } catch (IOException failure) {
                 LoggerFactory.getLogger(JavaHeapPrefaulter.class)
