@@ -128,6 +128,7 @@ run, on a busy machine with 100 MB of state, had its images after 0.3 s and repl
   still in memory keeps the former rule, since a transfer would discard it.
 - **The log is kept** if it lacks little, so the replica votes at once and stays a complete copy. Takeovers on separate machines, with 278 and
   131 MB of local log, voted after 107 and 145 ms and were complete after 1.6 and 1.8 s.
+- **Missing nothing is no reason to replay.** The leader's tail can arrive before the peers' answers, and the first version then replayed. A simulated test showed it.
 - **The rule assumes a fast link.** Reviews by a measured rate misfired twice (above), so there is only a timeout: a slow replay's time.
 - **The sources sample** about 1,000 lines of each image. Counting all took 3.8 s on an overloaded machine. The estimates for those two takeovers
   were 383 and 263 MB, and 396 and 271 MB moved.

@@ -80,7 +80,7 @@ final class Rejoin {
     private long transferStartNanos;
 
     /** See {@link RoutePlanner#computeTransferTimeoutNanos}. */
-    private long transferTimeoutNanos = Long.MAX_VALUE;
+    private long transferTimeoutNanos;
 
     private long nextCheckpointNanos;
     private final long startNanos;
@@ -291,7 +291,6 @@ final class Rejoin {
     }
 
     private Phase startPlanning(long delayNanos, boolean isReplayStuck) {
-        transferTimeoutNanos = Long.MAX_VALUE;
         statePuller.stop();
         servingCriterion.reset();
         logCatchUp.getPuller().stop();
@@ -308,7 +307,7 @@ final class Rejoin {
         if (isStateUnreadable) {
             if (remainingTransferCount > 0 && canReplaceState(log)) {
                 report.recordRoute(Route.TRANSFER);
-                return new Transferring(new Transfer(context, effects, sources, report, isReusable));
+                return startTransfer(isReusable, Long.MAX_VALUE);
             }
             if (context.getNanos() - startNanos < MARKER_TIMEOUT_NANOS) {
                 return planning;
@@ -320,14 +319,18 @@ final class Rejoin {
         boolean isPeerAhead = sources.getHighestCommitIndex() > log.commitIndex()
                 && log.leaderId() != context.replicaId()
                 && !logCatchUp.isAwaitingElection(log);
-        if (!isRepairing() && !isPeerAhead && !log.isBehindLeaderTail() && nextIndex > log.commitIndex()) {
-            loadCheckpointIfAbsent(state);
-            return new Replaying();
-        }
         RoutePlanner planner = RoutePlanner.fromStatuses(
                 sources,
                 context.log().estimateBytes(getNextStateIndex(state), nextIndex - 1),
                 state.origin() == Origin.CHECKPOINT);
+        if (!isRepairing() && !isPeerAhead && !log.isBehindLeaderTail() && nextIndex > log.commitIndex()) {
+            if (isReusable && isTransferFasterThanLocalLog(planner, log)) {
+                report.recordRoute(Route.TRANSFER);
+                return startTransfer(true, planner.computeTransferTimeoutNanos(context.settings()));
+            }
+            loadCheckpointIfAbsent(state);
+            return new Replaying();
+        }
         boolean canReplay = !isRepairing()
                 && sources.hasEntry(nextIndex)
                 && (logCatchUp.isWithinReach(log) || sources.hasEntry(log.commitIndex() + 1));
@@ -370,9 +373,23 @@ final class Rejoin {
         if (!log.hasGap() && !isLogKept) {
             logCatchUp.setMode(Mode.SUSPENDED);
         }
+        return startTransfer(isReusable, timeoutNanos);
+    }
+
+    /** Returns whether a replica that has missed nothing should still not execute its log. */
+    private boolean isTransferFasterThanLocalLog(RoutePlanner planner, LogView log) {
+        return !planner.isStateLoaded()
+                && remainingTransferCount > 0
+                && log.hasLeader()
+                && log.leaderId() != context.replicaId()
+                && planner.computeTransferTimeoutNanos(context.settings()) != Long.MAX_VALUE
+                && planner.chooseRoute(context.settings(), true, canReplaceState(log)) == Route.TRANSFER;
+    }
+
+    private Phase startTransfer(boolean isCheckpointReusable, long timeoutNanos) {
         transferStartNanos = context.getNanos();
         transferTimeoutNanos = timeoutNanos;
-        return new Transferring(new Transfer(context, effects, sources, report, isReusable));
+        return new Transferring(new Transfer(context, effects, sources, report, isCheckpointReusable));
     }
 
     /** A majority that cannot commit may need this replica, and a small state is not worth a wait. */

@@ -203,11 +203,12 @@ class RecoveryScenarioTests {
     }
 
     @ForEachClusterSize
-    void shortOutageMovesOnlyTheMissedLogAndLeavesNoGap(int replicaCount) {
+    void shortOutageAfterACheckpointMovesOnlyTheMissedLogAndLeavesNoGap(int replicaCount) {
         try (Scenario scenario = new Scenario(
                 replicaCount, new TestProfile().setShortLogKib(1024).setCheckpointMillis(60_000))) {
             scenario.startLoad();
             scenario.runMillis(5000);
+            scenario.storeCheckpoint();
             SimulatedMachine follower = scenario.listFollowers().getFirst();
             long killIndex = follower.getStatus().commitIndex();
             follower.kill();

@@ -38,7 +38,7 @@ class ShortOutageScenarioTests {
             scenario.runMillis(8000);
 
             assertThat(follower.isServing()).isTrue();
-            assertThat(follower.getStatus().recovery().route()).isEqualTo("replay");
+            assertThat(Scenario.hasReached(follower, "checkpoint_committed")).isFalse();
         }
     }
 

@@ -1,0 +1,43 @@
+
+**Method.** The receiver has 8 cores; four sources and the generator have 4 each. TLS, 2 GB, 200,000 commands/s. The receiver is killed
+4 s after its last rejoin, and transfers about 380 MB after 10 s. Variants alternate, with two runs each, so small differences mean nothing.
+
+## Options
+
+| Variant | Processor seconds | Voting, s | Complete, s |
+|---|---|---|---|
+| Before: thresholds scaled by 0.05 for four packages | 25.8, 26.5 | 1.12, 0.94 | 4.7, 4.7 |
+| Without those | 25.0, 27.0 | 1.13, 1.03 | 4.7, 4.8 |
+| That, and nine compiler threads from the start (T) | 23.0, 19.6, 25.0, 25.1 | 1.2 to 1.5 | 4.4, 3.8, 5.4, 4.8 |
+| That, and eight times the threshold for optimizing (F) | 25.8, 22.7 | 0.98, 1.05 | 4.5, 4.2 |
+| That, and a heap of 320 instead of 768 MB (H) | 23.6, 26.0 | 0.86, 0.91 | 4.4, 4.7 |
+| That, and no cached profiles | 26.6, 23.2 | 1.08, 1.03 | 4.9, 4.3 |
+| T and F | 22.9, 24.1 | 1.10, 1.14 | 4.4, 4.9 |
+| **T, F and H** | **20.9, 20.5** | **0.94, 0.85** | **4.1, 3.9** |
+| Those, with less inlining and fewer loop optimizations | 22.1, 21.8 | 1.08, 1.06 | 4.5, 4.1 |
+| The first compiler alone, as a bound | 18.2, 19.6 | 0.97, 1.02 | 3.6, 3.9 |
+| A standby's takeover, of 396 and 271 MB | 6.1, 7.4 | 0.11, 0.15 | 1.6, 1.8 |
+
+Each "that" means the second row. The scaled thresholds cost the first compiler 0.6 s here, and 2.3 s of its 5.7 on a busy machine, where its queue stayed long.
+The product keeps its heap of 768 MB and prefaults 320 MB of it at the start, which was not measured apart from H.
+
+## The roofline
+
+| Part | Processor seconds | From |
+|---|---|---|
+| Loading, fetching, indexes and the backlog, compiled | 6 to 7 | The takeover, whose pages the host still backed |
+| First touches of about 2 GB that the host has reclaimed | about 5 | System time of 6.5 s, against 0.9 to 1.4 in a takeover |
+| The first compiler; the optimizing one | 1.7; 4.4 | By thread |
+| Starting the JVM, and code that is not yet optimized | about 3 | The rest |
+
+So a new process on these machines needs about 12 s before any compiler runs, and options cannot get below 18. Twelve needs compiled
+code in the cache, which JDK 25 lacks, and a smaller state.
+
+**The sources are no limit.** They yielded for at most 0.12 s in any of the last twelve rejoins. The receiver's cores are idle for about 9 of
+32 core-seconds, and its processors set the pace, so further streams and another pacer were not built.
+
+## Untried
+
+- A start creates one resolver thread for each connection to a named peer, and a profile showed 0.09 s of that on the core thread.
+- A receiver of 8 cores has 8 background threads, all of which can block on loading. A takeover uses only half of its cores.
+- Each image ends inside a huge page, so a quarter of the touched pages is unused.
