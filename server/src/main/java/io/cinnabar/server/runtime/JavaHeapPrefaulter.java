@@ -1,13 +1,13 @@
 package io.cinnabar.server.runtime;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
 import io.cinnabar.engine.memory.HugePages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
@@ -54,14 +54,14 @@ public final class JavaHeapPrefaulter {
                 for (AddressRange range : findHeapRanges(mappings)) {
                     HugePages.tryEnable(range.start(), range.end() - range.start());
                     AtomicLong untouchedEnd = new AtomicLong(range.end());
-long youngStart = Math.max(range.start(), range.end() - YOUNG_BYTES);
-for (int index = 0; index < THREAD_COUNT; index++) {
-builder.start(() -> touchPages(youngStart, untouchedEnd));
-}
-long firstOldEnd = Math.min(youngStart, range.start() + FIRST_OLD_BYTES);
-touchPages(range.start(), new AtomicLong(firstOldEnd));
-LockSupport.parkNanos(OLD_DELAY.toNanos());
-touchPages(firstOldEnd, new AtomicLong(youngStart));
+                    long youngStart = Math.max(range.start(), range.end() - YOUNG_BYTES);
+                    for (int index = 0; index < THREAD_COUNT; index++) {
+                        builder.start(() -> touchPages(youngStart, untouchedEnd));
+                    }
+                    long firstOldEnd = Math.min(youngStart, range.start() + FIRST_OLD_BYTES);
+                    touchPages(range.start(), new AtomicLong(firstOldEnd));
+                    LockSupport.parkNanos(OLD_DELAY.toNanos());
+                    touchPages(firstOldEnd, new AtomicLong(youngStart));
                 }
             } catch (IOException failure) {
                 LoggerFactory.getLogger(JavaHeapPrefaulter.class)
