@@ -40,3 +40,11 @@ It first proposed "none of these" for every departure without a train. A train w
 ## Costs
 
 An import of single days without a week of history asks where the former one did not. A join of two booked departures needs `ignore`.
+An unnumbered feed that changes its trip ids and times withdraws and recreates its unbooked departures, which the former importer updated in place.
+
+The module has 8,713 lines instead of 9,707, and the target was 2,000 fewer. The new records, questions and answers take about twice the estimate. What remains of
+inference (`PossibleDuplicates`, `StopMapping`, the deferrals of `PlanExecutor`) prevents double sales that no question covers, so it stays.
+
+Seconds for the first and next edition of a generated feed with 72,000 departures, single runs on a busy machine: 16 and 36 before, 15 and 23 now.
+
+An upgrade on real processes showed that the former importer could still create departures, since those have no record to protect them. Replicas now reject it once feed records exist.

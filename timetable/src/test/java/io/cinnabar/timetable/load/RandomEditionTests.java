@@ -188,7 +188,8 @@ class RandomEditionTests extends ImportTestBase {
                         && listTripIds(entry.getValue()).contains(tripId))
                 .map(entry -> entry.getKey().toString())
                 .findFirst()
-                .orElse("train%d-day%d-stop%d".formatted(train.index, day, firstStop));
+                // A name of an earlier edition may belong to another train's departure by now.
+                .orElse("e%d-train%d-day%d-stop%d".formatted(editions.editionCount, train.index, day, firstStop));
         return "%s,%s,%s".formatted(tripId, name, getServiceDate(train, day));
     }
 

@@ -34,7 +34,7 @@ final class RandomEditions {
     final Map<String, int[]> sectionsByTripId = new HashMap<>();
 
     private final Random random;
-    private int editionCount;
+    int editionCount;
     private String tripIdPrefix = "e0";
 
     static final class PhysicalTrain {
