@@ -57,7 +57,7 @@ final class ConnectionPool {
     private int probeCount;
     private boolean isReady;
 
-    /** {@code capacityListener} runs when {@link #canSend} may have become true. */
+    /** {@code capacityListener} runs when {@link #getCapacity} may have risen. */
     ConnectionPool(
             InetSocketAddress address,
             @Nullable SslContext tlsContext,
@@ -72,11 +72,12 @@ final class ConnectionPool {
         this.capacityListener = capacityListener;
     }
 
-    boolean canSend() {
-        return isReady && !idleConnections.isEmpty();
+    /** Returns the number of requests that it can send now. */
+    int getCapacity() {
+        return isReady ? idleConnections.size() : 0;
     }
 
-    /** Requires {@link #canSend}. Calls {@code callback} once, and never before it returns. */
+    /** Requires a positive {@link #getCapacity}. Calls {@code callback} once, and never before it returns. */
     void sendRequest(FullHttpRequest request, ResponseCallback callback) {
         idleConnections.removeLast().sendRequest(request, callback);
     }

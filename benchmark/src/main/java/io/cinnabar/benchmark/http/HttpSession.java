@@ -36,7 +36,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the load to the replicas in turn, each command with an {@code Idempotency-Key}. After a 503 or a lost connection,
+ * Sends each request to the replica with the most idle connections, each command with an {@code Idempotency-Key}. After a 503 or a lost connection,
  * it repeats a request with that key until the client's request timeout. The preload uses another session.
  */
 public final class HttpSession implements Session {
@@ -120,19 +120,26 @@ public final class HttpSession implements Session {
     }
 
     private void sendWaitingRequests() {
-        for (int skippedCount = 0; skippedCount < pools.size() && !waitingExchanges.isEmpty(); ) {
-            poolIndex = (poolIndex + 1) % pools.size();
-            ConnectionPool pool = pools.get(poolIndex);
-            if (pool.canSend()) {
-                Exchange exchange = waitingExchanges.removeFirst();
-                if (!exchange.failIfTimedOut()) {
-                    pool.sendRequest(exchange.createRequest(), exchange);
-                }
-                skippedCount = 0;
-            } else {
-                skippedCount++;
+        while (!waitingExchanges.isEmpty()) {
+            ConnectionPool pool = selectPool();
+            if (pool.getCapacity() == 0) {
+                return;
+            }
+            Exchange exchange = waitingExchanges.removeFirst();
+            if (!exchange.failIfTimedOut()) {
+                pool.sendRequest(exchange.createRequest(), exchange);
             }
         }
+    }
+
+    /** Returns the pool with the most idle connections. Equal ones take turns. */
+    private ConnectionPool selectPool() {
+        poolIndex = (poolIndex + 1) % pools.size();
+        ConnectionPool best = pools.get(poolIndex);
+        for (ConnectionPool pool : pools) {
+            best = pool.getCapacity() > best.getCapacity() ? pool : best;
+        }
+        return best;
     }
 
     private void runTimers() {

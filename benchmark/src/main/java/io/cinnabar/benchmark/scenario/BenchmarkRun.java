@@ -32,6 +32,8 @@ public final class BenchmarkRun implements AutoCloseable {
     /** How long after the end of an interval every load thread has published it. */
     private static final Duration PUBLICATION_DELAY = Duration.ofMillis(150);
 
+    private static final int RAMP_STEP_COUNT = 15;
+
     private final BenchmarkSettings settings;
     private final SystemUnderTests system;
     private final Consumer<String> progress;
@@ -95,8 +97,20 @@ public final class BenchmarkRun implements AutoCloseable {
             EpochClock.sleepUntil(loadStartNanos);
         }
         log("Offering %,.0f commands/s", settings.commandRate());
+        if (settings.clientInterface() == ClientInterface.HTTP) {
+            rampUpRate();
+        }
         setRate(settings.commandRate());
         EpochClock.sleepUntil(getWarmUpEndNanos());
+    }
+
+    /** The preload does not use HTTP, so that path starts uncompiled, without connections and without cached definitions. */
+    private void rampUpRate() {
+        long stepNanos = settings.warmUp().toNanos() * 3 / 4 / RAMP_STEP_COUNT;
+        for (int step = 1; step <= RAMP_STEP_COUNT; step++) {
+            setRate(settings.commandRate() * Math.pow((double) step / RAMP_STEP_COUNT, 2));
+            EpochClock.sleepUntil(loadStartNanos + step * stepNanos);
+        }
     }
 
     public BenchmarkSettings getSettings() {

@@ -70,7 +70,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
 
     @Option(
             names = "--threads",
-            description = "Generator threads. Default: 4, or 6 in a search; fewer on a small machine.")
+            description = "Generator threads. Default: 4, or 6 in a search or over HTTP; fewer on a small machine.")
     @Nullable
     Integer threadCount;
 
@@ -87,8 +87,8 @@ abstract class ScenarioCommand implements Callable<Integer> {
     @Option(
             names = "--warm-up",
             converter = Quantities.Time.class,
-            defaultValue = "10s",
-            description = "Load before the measurement.")
+            description = "Load before the measurement. Default: 10s, or 40s over HTTP, where it rises gradually.")
+    @Nullable
     Duration warmUp;
 
     @Option(names = "--series", paramLabel = "CSV", description = "Write throughput, p99 and lag for each 100 ms.")
@@ -154,10 +154,11 @@ abstract class ScenarioCommand implements Callable<Integer> {
                 readShare,
                 threadCount == null
                         ? BenchmarkSettings.chooseThreadCount(
-                                this instanceof SearchCommand, Math.toIntExact(connectionCount))
+                                this instanceof SearchCommand || clientInterface == ClientInterface.HTTP,
+                                Math.toIntExact(connectionCount))
                         : threadCount,
                 Math.toIntExact(connectionCount),
-                warmUp,
+                warmUp == null ? clientInterface.getDefaultWarmUp() : warmUp,
                 startEpochSeconds == null ? null : Instant.ofEpochSecond(startEpochSeconds),
                 seriesFile,
                 resultFile);
