@@ -40,3 +40,15 @@ would alternate between equal paths and reorder payloads, and would retry a dead
 
 A restarted replica has not measured the witness that matters, which is the one that has not answered. So peers report their longest round trip, and a
 peer that was never measured counts as 100 ms away. Election timeouts follow the median report, because a first sample can include a peer's start.
+
+**Failed:** scaling the configured timeouts, which the backoff of elections then doubles up to 16 times. A simulator seed elected nobody for 60 s. The
+distance is now added after the backoff. These are the simulated seconds until commits resume, as median and maximum of 40 seeds, after the links of
+seven replicas slow down, one stops and three restart:
+
+| One-way delay | No sites | Scaled | Added |
+|---|---|---|---|
+| 60 ms | 2.7, 2.8 | 2.7, 2.8 | 2.7, 2.8 |
+| 250 ms | 4.2, 4.2 | 45.1, 45.6 | 8.0, 11.0 |
+| 532 ms | 14.6, 20.7 | 31.1, 50.1 | 15.9, 28.2 |
+
+What remains is the longer wait for the replica that is down, which is the purpose.

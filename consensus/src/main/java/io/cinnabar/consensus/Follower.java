@@ -59,7 +59,7 @@ final class Follower implements RoleState {
         leaderId = senderId;
         isLeaderLive = true;
         leaderContactMillis = context.getNowMillis();
-        campaignDeadlineMillis = leaderContactMillis + context.settings.electionTimeoutMillis() + getStaggerMillis();
+        campaignDeadlineMillis = leaderContactMillis + context.getLeaderTimeoutMillis() + getStaggerMillis();
     }
 
     void onPeerDisconnected(int peerId) {
@@ -86,7 +86,7 @@ final class Follower implements RoleState {
 
     @Override
     public void tick() {
-        if (isLeaderLive && context.getNowMillis() - leaderContactMillis >= context.settings.electionTimeoutMillis()) {
+        if (isLeaderLive && context.getNowMillis() - leaderContactMillis >= context.getLeaderTimeoutMillis()) {
             isLeaderLive = false;
             context.voter.reconsiderPreVote();
         }

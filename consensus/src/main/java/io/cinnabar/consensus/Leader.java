@@ -134,7 +134,7 @@ final class Leader implements RoleState {
             return false;
         }
         transferTarget = getFollower(targetId);
-        transferDeadlineMillis = context.getNowMillis() + context.settings.electionTimeoutMillis();
+        transferDeadlineMillis = context.getNowMillis() + context.getLeaderTimeoutMillis();
         return true;
     }
 

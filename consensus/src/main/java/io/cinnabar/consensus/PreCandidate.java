@@ -13,7 +13,8 @@ final class PreCandidate extends Campaigner {
         super(
                 context,
                 isTransfer ? VotePhase.TRANSFER_PRE_VOTE : VotePhase.PRE_VOTE,
-                context.backoff.scalePreVoteMillis(context.settings.electionTimeoutMillis()));
+                context.backoff.scalePreVoteMillis(context.settings.electionTimeoutMillis())
+                        + context.getPhaseDelayMillis());
         startNanos = context.getMonotonicNanos();
         startWallMillis = context.getWallMillis();
     }

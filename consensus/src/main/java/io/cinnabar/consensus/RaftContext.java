@@ -29,11 +29,12 @@ final class RaftContext {
     /** Limits that allowance, so that it hides little of an outage. */
     private static final long MAX_CLOCK_ERROR_MILLIS = 200;
 
+    /** A follower waits for a distant leader at least this many round trips, which covers a retransmission. */
+    private static final int LEADER_ROUND_TRIP_COUNT = 5;
+
     private record DeferredMessage(int to, RaftMessage message) {}
 
-    /** The configured settings, scaled by {@link #setRoundTrips}. */
-    RaftSettings settings;
-
+    final RaftSettings settings;
     final int replicaId;
     final int replicaCount;
     final int quorumSize;
@@ -46,7 +47,6 @@ final class RaftContext {
     final LogTimeBound timeBound;
     final ElectionBackoff backoff = new ElectionBackoff();
 
-    private final RaftSettings configuredSettings;
     private final RaftOutput output;
     private final SplittableRandom random;
     private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
@@ -94,7 +94,6 @@ final class RaftContext {
                     "expected an odd replicaCount=%d and 1 <= replicaId=%d <= it".formatted(replicaCount, replicaId));
         }
         this.settings = settings;
-        configuredSettings = settings;
         campaignRanks = IntStream.rangeClosed(0, replicaCount).toArray();
         this.replicaId = replicaId;
         this.replicaCount = replicaCount;
@@ -184,7 +183,20 @@ final class RaftContext {
 
     /** Returns the delay that keeps the campaign with this {@code rank} apart from the others. */
     long getStaggerMillis(int rank) {
-        return (long) rank * settings.heartbeatMillis() / 5 + (long) rank * roundTripMillis / 2;
+        return getLocalStaggerMillis(rank) + (long) rank * roundTripMillis / 2;
+    }
+
+    long getLocalStaggerMillis(int rank) {
+        return (long) rank * settings.heartbeatMillis() / 5;
+    }
+
+    long getLeaderTimeoutMillis() {
+        return Math.max(settings.electionTimeoutMillis(), (long) LEADER_ROUND_TRIP_COUNT * roundTripMillis);
+    }
+
+    /** Returns what distance adds to one phase of an election. The backoff adapts to it too, so it must not multiply it. */
+    long getPhaseDelayMillis() {
+        return 2L * roundTripMillis;
     }
 
     int getCampaignRank(int memberId) {
@@ -200,7 +212,6 @@ final class RaftContext {
     void setRoundTrips(int newRoundTripMillis, int newWitnessRoundTripMillis) {
         roundTripMillis = newRoundTripMillis;
         witnessRoundTripMillis = newWitnessRoundTripMillis;
-        settings = configuredSettings.withRoundTrip(roundTripMillis);
     }
 
     /** Returns the round trip to the furthest replica that may know what a near majority has lost. */
@@ -303,12 +314,15 @@ final class RaftContext {
         becomeFollower(drawElectionTimeoutMillis());
     }
 
+    /** Outlasts a candidate's vote and grace period. */
     long drawElectionTimeoutMillis() {
-        return addJitter(backoff.scaleVoteMillis(settings.electionTimeoutMillis()));
+        return addJitter(backoff.scaleVoteMillis(settings.electionTimeoutMillis())
+                + 2 * getPhaseDelayMillis()
+                + 2L * witnessRoundTripMillis);
     }
 
     long getGraceMillis() {
-        return backoff.scaleMillis(settings.graceMillis());
+        return backoff.scaleMillis(settings.graceMillis()) + getPhaseDelayMillis();
     }
 
     /** Steps down, and leaves the next elections to the peers, which this replica's log could otherwise win again. */
@@ -363,7 +377,8 @@ final class RaftContext {
     void becomeCandidate(PreCandidate preVote) {
         metadata.setTermAndVote(metadata.getTerm() + 1, replicaId);
         backoff.recordElection(metadata.getTerm());
-        role = new Candidate(this, preVote, backoff.scaleVoteMillis(settings.electionTimeoutMillis()));
+        role = new Candidate(
+                this, preVote, backoff.scaleVoteMillis(settings.electionTimeoutMillis()) + getPhaseDelayMillis());
     }
 
     void becomeLeader(LogClock clock) {

@@ -27,9 +27,6 @@ public record RaftSettings(
         int maxCacheBytes) {
     private static final int MIB = 1024 * 1024;
 
-    /** A pre-vote, a vote and a first commit, with slack. */
-    private static final int ELECTION_ROUND_TRIP_COUNT = 5;
-
     public static final RaftSettings DEFAULT = new RaftSettings(
             /* heartbeatMillis= */ 50,
             /* electionTimeoutMillis= */ 500,
@@ -67,21 +64,6 @@ public record RaftSettings(
                 2 * newCacheBytes,
                 newCacheBytes,
                 8 * newCacheBytes);
-    }
-
-    /** Returns these settings for replicas that are {@code roundTripMillis} apart. */
-    RaftSettings withRoundTrip(int roundTripMillis) {
-        return new RaftSettings(
-                heartbeatMillis,
-                Math.max(electionTimeoutMillis, ELECTION_ROUND_TRIP_COUNT * roundTripMillis),
-                graceMillis + 2 * roundTripMillis,
-                counterMillis,
-                timeEntryMillis,
-                maxMessageBytes,
-                maxInFlightBytes,
-                maxPendingBytes,
-                cacheBytes,
-                maxCacheBytes);
     }
 
     int getRetryMillis() {

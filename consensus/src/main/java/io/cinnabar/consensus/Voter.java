@@ -146,7 +146,8 @@ final class Voter {
             return;
         }
         long delayMillis = context.backoff.scaleVoteMillis(
-                context.settings.graceMillis() + context.getStaggerMillis(getOwnRank()));
+                        context.settings.graceMillis() + context.getLocalStaggerMillis(getOwnRank()))
+                + context.getPhaseDelayMillis();
         if (context.getRole() instanceof Follower follower) {
             follower.postponeCampaign(delayMillis);
         } else if (context.getRole() instanceof PreCandidate preCandidate && isPeerPreferred) {

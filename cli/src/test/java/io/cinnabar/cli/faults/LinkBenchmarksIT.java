@@ -42,7 +42,7 @@ class LinkBenchmarksIT {
 
     @Test
     void sitesDelaysCommitsAndReturnsTheLeader() throws Exception {
-        JsonNode report = runBenchmark("sites --outage=4s --near-round-trip=20ms");
+        JsonNode report = runBenchmark("sites --details=500 --outage=4s --near-round-trip=20ms");
 
         assertThat(report.get("steady_p50_ms").asDouble()).isGreaterThan(20);
         assertThat(report.get("log_copies_into_b").asDouble()).isPositive();

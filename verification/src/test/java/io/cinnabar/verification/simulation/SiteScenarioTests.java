@@ -193,6 +193,26 @@ class SiteScenarioTests {
         scenario.waitUntil(() -> subject.getStatus().isVoting());
     }
 
+    /** The first elections fail and back off, before the longer round trips have been measured. */
+    @Test
+    void backoffDoesNotMultiplyTheWaitsForDistance() {
+        SiteLayout layout = new SiteLayout(List.of("b", "a", "c", "c", "a", "b", "a"), List.of("a"));
+        scenario = new Scenario(7, new TestProfile(), 1, network -> network.setSites(layout, _ -> 2 * MILLISECOND));
+        scenario.runMillis(1000);
+        List<SimulatedMachine> followers = scenario.listFollowers();
+        List<SimulatedMachine> restarted = List.of(scenario.getLeader(), followers.get(1), followers.get(2));
+        scenario.network.setExtraLatencyNanos(250 * MILLISECOND);
+        followers.getFirst().kill();
+        restarted.forEach(SimulatedMachine::kill);
+        scenario.runMillis(200);
+        long lastIndex = scenario.getLastIndex();
+
+        restarted.forEach(SimulatedMachine::start);
+        scenario.runMillis(15_000);
+
+        assertThat(scenario.getLastIndex()).isGreaterThan(lastIndex + 3);
+    }
+
     @Test
     void statusWarnsOfASiteWithAMajority() {
         SiteLayout layout = new SiteLayout(List.of("a", "a", "b"), List.of());
