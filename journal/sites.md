@@ -35,6 +35,9 @@ would alternate between equal paths and reorder payloads, and would retry a dead
   been idle for 200 ms.
 - **A returning site takes turns.** Splitting the partitions between its replicas would end sooner, but a replica serves only a whole snapshot. The turn
   applies to transfers alone: a replica that replays across a gap does not store that log, so its peer would wait for nothing.
+- **Failed:** deciding the turn only before a transfer. Two processes that started together planned 62 ms apart, before they had heard each other,
+  and 1.92 copies crossed. Now the higher id cancels a transfer that is under 2 s old. Waiting for unheard peers instead would delay every rejoin
+  beside a replica that is down, and only narrow the race.
 
 ## Timeouts
 

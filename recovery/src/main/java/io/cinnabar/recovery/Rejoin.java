@@ -82,6 +82,7 @@ final class Rejoin {
     /** See {@link RoutePlanner#computeTransferTimeoutNanos}. */
     private long transferTimeoutNanos;
 
+    private long plannedStateBytes;
     private long nextCheckpointNanos;
     private final long startNanos;
 
@@ -343,7 +344,8 @@ final class Rejoin {
             // Even without a route, since replicas that wait for each other's state would deadlock.
             loadCheckpointIfAbsent(state);
         }
-        if (route == Route.NONE || (route == Route.TRANSFER && shouldWaitForSite(planner, log))) {
+        plannedStateBytes = planner.missingStateBytes();
+        if (route == Route.NONE || (route == Route.TRANSFER && shouldWaitForSite(log))) {
             return planning;
         }
         sources.startSchedule(
@@ -393,11 +395,18 @@ final class Rejoin {
     }
 
     /** A majority that cannot commit may need this replica, and a small state is not worth a wait. */
-    private boolean shouldWaitForSite(RoutePlanner planner, LogView log) {
-        return planner.missingStateBytes() > context.settings().getMaxUnskippedBytes()
+    private boolean shouldWaitForSite(LogView log) {
+        return plannedStateBytes > context.settings().getMaxUnskippedBytes()
                 && context.getNanos() - startNanos < SiteTurn.MAX_WAIT_NANOS
                 && SiteTurn.isPeerFirst(context.topology())
                 && !logCatchUp.areCommitsStalled(log);
+    }
+
+    private boolean shouldYieldToSite(Transfer transfer, LogView log) {
+        return shouldWaitForSite(log)
+                && SiteTurn.isTurnTaken(context.topology())
+                && context.getNanos() - transferStartNanos < SiteTurn.MAX_YIELD_NANOS
+                && !transfer.isCommitting();
     }
 
     /** Returns whether a peer can supply a snapshot that loses nothing, although it need not be ahead of the log. */
@@ -434,6 +443,14 @@ final class Rejoin {
 
     private Phase transfer(Transferring transferring, LogView log, StateView state) {
         Transfer transfer = transferring.transfer();
+        if (shouldYieldToSite(transfer, log)) {
+            LOGGER.info("the transfer ends, since a peer of this site is fetching the same state");
+            transfer.cancel();
+            if (state.origin() == Origin.TRANSFER) {
+                effects.add(new DiscardState());
+            }
+            return startPlanning(0, false);
+        }
         if (!transfer.isStateVerified() && context.getNanos() - transferStartNanos > transferTimeoutNanos) {
             LOGGER.info("the transfer is slower than a replay would be");
             remainingTransferCount = 0;

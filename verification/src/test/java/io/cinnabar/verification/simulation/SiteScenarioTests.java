@@ -132,6 +132,25 @@ class SiteScenarioTests {
     }
 
     @Test
+    void replicasThatBeginBeforeTheyHearEachOtherFetchOneCopyToo() {
+        startCluster();
+        DetailedSales sales = missSales(listSite("a"));
+        scenario.network.setBulkBytesPerSecond(sales.getLiveBytes() / 2);
+        setLinkState(listSite("a").getFirst(), listSite("a").getLast(), LinkState.DROPPING);
+        scenario.startAll();
+        scenario.waitUntil(
+                () -> listSite("a").stream().allMatch(machine -> Scenario.hasReached(machine, "first_byte")));
+
+        scenario.network.heal();
+        scenario.checkProgress();
+
+        long remoteBytes =
+                listSite("a").stream().mapToLong(this::countRemoteBytes).sum();
+        assertThat(remoteBytes).isBetween(sales.getLiveBytes(), sales.getLiveBytes() * 12 / 10);
+        listSite("a").forEach(sales::checkDetails);
+    }
+
+    @Test
     void replicaFetchesFromOtherSitesWhenItsPeerDiesDuringTheWait() {
         startCluster();
         DetailedSales sales = missSales(listSite("a"));
