@@ -205,14 +205,12 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             return delegate.answerWithoutGrowth(array, offset, context, result);
         }
         isIdReused = false;
-        if (!hasCommand(array, offset)) {
+        // A request that was applied under a timed id has a stored result.
+        if (!hasCommand(array, offset) || DeduplicatingStateMachine.hasTimedRequestId(array, offset, context)) {
             return false;
         }
         if (isSharedIdLookup(array, offset, context)) {
             return answerSharedIdLookup(array, offset, context, result);
-        }
-        if (DeduplicatingStateMachine.hasTimedRequestId(array, offset, context)) {
-            return false; // An applied request would have a stored result.
         }
         CommandContext commandContext = new CommandContext(context);
         if (usesKeyRecords(array, offset, context)) {
@@ -437,7 +435,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         commandResult.truncate(0);
         commandResult.writeBytes(former.result());
         isFormerResult = true;
-        writeKeyedResult(array, offset, hasReceipt, context, result);
+        writeKeyedResult(array, keyedOffset, hasReceipt, context, result);
         return true;
     }
 
@@ -551,12 +549,13 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             }
             return;
         }
-        writeKeyedResult(array, offset, hasReceipt, context, result);
+        writeKeyedResult(array, keyedOffset, hasReceipt, context, result);
     }
 
-    /** Converts {@link #commandResult}, which belongs to the wrapped command at {@code offset}. */
+    /** Converts {@link #commandResult}, which belongs to the command that the one at {@code keyedOffset} wraps. */
     private void writeKeyedResult(
-            byte[] array, int offset, boolean hasReceipt, ExecutionContext context, ByteWriter result) {
+            byte[] array, int keyedOffset, boolean hasReceipt, ExecutionContext context, ByteWriter result) {
+        int offset = getContentOffset(array, keyedOffset);
         ByteReader reader = new ByteReader(commandResult.getArray(), 0, commandResult.getLength());
         boolean isAccepted = reader.readBoolean();
         int resultOffset = result.getLength();
@@ -568,7 +567,9 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             if (isFormerResult && rules.hasAcceptanceMarkers()) {
                 receipt = describer.addCommandReference(receipt);
             }
-            receipt.write(result.writeBoolean(true));
+            receipt.write(
+                    result.writeBoolean(true),
+                    DeduplicatingStateMachine.hasTimedRequestId(array, keyedOffset, context));
             if (rules.marksUnprivilegedReceipts() && !delegate.isAdministrative(array, offset)) {
                 result.writeByte(UNPRIVILEGED_MARKER);
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Rejection;
@@ -67,7 +68,7 @@ class KeyedCommandTests extends InventoryTestBase {
     }
 
     private String reject(long id, boolean isLongLived, String message) {
-        KeyedCommand<?> command = KeyedCommand.Request.forBooking(0, isLongLived)
+        KeyedCommand<?> command = KeyedCommand.Request.forBooking(new BookingId(0, 0), 0, isLongLived)
                 .createRejection(new Rejection(Rejection.Cause.STOP_NOT_FOUND, 0, null, 0), message);
         ByteWriter writer = new ByteWriter();
         command.encode(writer, id, 0, inventory.now + InventoryHarness.DEADLINE_MILLIS);

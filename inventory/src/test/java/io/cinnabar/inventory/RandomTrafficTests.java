@@ -8,6 +8,7 @@ import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.Departure;
@@ -77,8 +78,8 @@ class RandomTrafficTests {
                 Operation<?> operation =
                         random.nextInt(4) == 0 ? traffic.createQuery() : traffic.createCommand(inventory.now);
                 if (operation instanceof Command<?> command && step % 4 == 0) {
-                    KeyedCommand.Request<?> keyed =
-                            KeyedCommand.Request.forBooking(CommandFingerprints.packFingerprint(step, step % 3), true);
+                    KeyedCommand.Request<?> keyed = KeyedCommand.Request.forBooking(
+                            new BookingId(0, 0), CommandFingerprints.packFingerprint(step, step % 3), true);
                     operation = step % 16 == 0
                             ? keyed.createRejection(new Rejection(Rejection.Cause.SOLD_OUT, 0, null, 0), "message")
                             : keyed.createExecution(command);

@@ -12,6 +12,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.KeyedCommand;
@@ -114,8 +115,8 @@ class RecordedLogTests {
 
     /** Few ids and fingerprints make retries and reused keys frequent. */
     private static byte[] encodeKeyedAttempt(Command<?> command, long deadline, SplittableRandom random) {
-        KeyedCommand.Request<?> keyed =
-                KeyedCommand.Request.forBooking(CommandFingerprints.packFingerprint(0, random.nextInt(3)), true);
+        KeyedCommand.Request<?> keyed = KeyedCommand.Request.forBooking(
+                new BookingId(0, 0), CommandFingerprints.packFingerprint(0, random.nextInt(3)), true);
         Operation<?> attempt = random.nextInt(5) == 0 ? keyed.createProbe(command) : keyed.createExecution(command);
         ByteWriter writer = new ByteWriter();
         attempt.encode(

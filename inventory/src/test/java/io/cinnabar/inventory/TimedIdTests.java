@@ -13,6 +13,7 @@ import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Query;
@@ -106,7 +107,7 @@ class TimedIdTests extends InventoryTestBase {
         BookingId key = createTimedId(LIFETIME_SECONDS);
         BookingReference reference = buy(requestBest(TRAIN_A, 1)).reference();
         ByteWriter lookup = new ByteWriter();
-        KeyedCommand.Request.forBooking(FINGERPRINT, true)
+        KeyedCommand.Request.forBooking(reference.id(), FINGERPRINT, true)
                 .createExecution(new Command.Release(reference))
                 .encode(lookup, key.high(), key.low(), Deadlines.toLookup(inventory.now));
         assertThat(executeForCode(lookup.finish())).isEqualTo(ResultCode.DEADLINE_EXCEEDED);
@@ -123,12 +124,32 @@ class TimedIdTests extends InventoryTestBase {
     }
 
     @Test
+    void theResultUnderATimedKeyIsSmallerAndDecodesToTheSameReceipt() {
+        List<Command.Buy> sales = List.of(
+                new Command.Buy(createTimedId(LIFETIME_SECONDS), List.of(requestBest(TRAIN_A, 6)), DETAILS),
+                new Command.Buy(createBookingId(), List.of(requestBest(TRAIN_B, 6)), DETAILS));
+        List<byte[]> results = sales.stream()
+                .map(buy -> inventory.executeEncoded(encodeKeyedSale(buy), true))
+                .toList();
+        DescribedReceipt compact =
+                decodeSale(sales.getFirst(), results.getFirst()).result().getValue();
+        DescribedReceipt full =
+                decodeSale(sales.getLast(), results.getLast()).result().getValue();
+
+        assertThat(compact.addedLines()).isEqualTo(full.addedLines());
+        assertThat(compact.reference())
+                .isEqualTo(readBooking(new BookingReference(sales.getFirst().id(), TRAIN_A))
+                        .reference());
+        assertThat(results.getFirst().length).isLessThan(results.getLast().length * 2 / 3);
+    }
+
+    @Test
     void onlyOpaqueIdsUseTheirBudget() {
         StateMachine stateMachine = InventoryStateMachine.create();
         Command.Buy timed = createBuy(createTimedId(LIFETIME_SECONDS));
         Command.Buy opaque = createBuy(createBookingId());
         KeyedCommand<?> keyed =
-                KeyedCommand.Request.forBooking(FINGERPRINT, true).createExecution(timed);
+                KeyedCommand.Request.forBooking(timed.id(), FINGERPRINT, true).createExecution(timed);
         Command.Cancel cancel = new Command.Cancel(new BookingReference(opaque.id(), TRAIN_A));
         assertThat(List.of(inventory.encode(opaque), encodeKeyedSale(opaque), inventory.encode(keyed)))
                 .allMatch(command -> stateMachine.needsOpaqueIdBudget(command, 0));
@@ -187,7 +208,17 @@ class TimedIdTests extends InventoryTestBase {
     }
 
     private byte[] encodeKeyedSale(Command.Buy buy) {
-        return encodeWithKey(KeyedCommand.Request.forBooking(FINGERPRINT, true).createExecution(buy), buy.id());
+        return encodeWithKey(wrapSale(buy), buy.id());
+    }
+
+    private static KeyedCommand.Outcome<DescribedReceipt> decodeSale(Command.Buy buy, byte[] result) {
+        ByteReader reader = new ByteReader(result);
+        assertThat(ResultCode.read(reader)).isEqualTo(ResultCode.EXECUTED);
+        return wrapSale(buy).decodeResult(reader);
+    }
+
+    private static KeyedCommand<DescribedReceipt> wrapSale(Command.Buy buy) {
+        return KeyedCommand.Request.forBooking(buy.id(), FINGERPRINT, true).createExecution(buy);
     }
 
     private byte[] encodeWithKey(Operation<?> command, BookingId key) {

@@ -51,7 +51,7 @@ final class StoredKeys {
                 .toList();
         KeyedCommand<?> command = lines.isEmpty()
                 ? createPlaceholder(0)
-                : KeyedCommand.Request.forBooking(0, false)
+                : KeyedCommand.Request.forBooking(BookingId.from(requestId), 0, false)
                         .createExecution(new Command.Hold(BookingId.from(requestId), lines));
         return submitter.submit(new Lookup(command), requestId).exceptionallyCompose(failure -> {
             boolean isStored = ProblemException.hasType(failure, ProblemType.IDEMPOTENCY_KEY_REUSED);

@@ -47,6 +47,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         /** Set if the request was answered before its end; the rest is discarded, and the connection then closed. */
         boolean isRefused;
 
+        /** The result of the authorization, until the read in which the header arrived ends. */
+        @Nullable
+        Caller recentCaller;
+
         boolean isReceived;
         boolean isKeptAlive;
         boolean isResponseSent;
@@ -89,6 +93,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (!isExecuting) {
             body.release();
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (exchange != null) {
+            exchange.recentCaller = null;
+        }
+        context.fireChannelReadComplete();
     }
 
     /** A reset or a failed TLS handshake is the client's problem. */
@@ -154,7 +166,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         RequestTargets.convertToOriginForm(head);
         Router.Match match = server.router().findRoute(head.method().name(), head.uri());
         current.match = match;
-        server.accessPolicy().authorize(match.route(), head.headers());
+        current.recentCaller = server.accessPolicy().authorize(match.route(), head.headers());
         match.route().checkPreconditionFields(head.headers());
         body.begin(HttpUtil.getContentLength(head, 0L), match.route().maxBodyBytes());
         if (HttpUtil.is100ContinueExpected(head)) {
@@ -174,9 +186,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                         .submit(
                                 route.path(),
                                 ReadClassifier.hashTarget(current.match, bodyBytes.length),
-                                thread -> runHandler(current, bodyBytes, thread),
+                                thread -> runHandler(current, null, bodyBytes, thread),
                                 context.channel()::isActive)
-                : runHandler(current, bodyBytes, context.executor());
+                : runHandler(current, current.recentCaller, bodyBytes, context.executor());
         result.whenComplete((value, failure) -> {
             // Reserved on the handler's thread, so that the budget also bounds the responses on their way from there.
             Response response = reserveMemory(current, failure == null ? value : describeFailure(current, failure));
@@ -189,14 +201,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     /** Runs on {@code eventLoop}, which may be a read thread, so it uses no mutable field of the connection. */
-    private CompletableFuture<Response> runHandler(Exchange current, byte[] bodyBytes, Executor eventLoop) {
+    private CompletableFuture<Response> runHandler(
+            Exchange current, @Nullable Caller recentCaller, byte[] bodyBytes, Executor eventLoop) {
         Router.Match match = Objects.requireNonNull(current.match);
         WorkingMemory memory =
                 new WorkingMemory(server.workingBudget(), !match.route().isReadOnly());
         CompletableFuture<Response> response;
         try {
             // The token may have been revoked while the body arrived, or while the request waited for a thread.
-            Caller caller = server.accessPolicy().authorize(match.route(), current.head.headers());
+            Caller caller = recentCaller != null
+                    ? recentCaller
+                    : server.accessPolicy().authorize(match.route(), current.head.headers());
             Request request = new Request(
                     match.pathParameters(),
                     match.queryParameters(),

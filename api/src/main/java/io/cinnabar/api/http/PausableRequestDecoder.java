@@ -86,6 +86,7 @@ final class PausableRequestDecoder extends HttpRequestDecoder {
         } catch (Exception failure) {
             context.fireExceptionCaught(failure);
         }
+        context.fireChannelReadComplete();
         if (!isPaused) {
             context.channel().config().setAutoRead(true);
         }

@@ -83,7 +83,7 @@ class BatchingSubmitterTests {
                 handler, new RequestValidator(InventoryStateMachine.create(), handler), tasks::add);
         DepartureId departure = new DepartureId("1", LocalDate.of(2090, 1, 1));
         BookingId id = new BookingId(1, 2);
-        KeyedCommand.Request<?> request = KeyedCommand.Request.forBooking(1, /* isLongLived= */ false);
+        KeyedCommand.Request<?> request = KeyedCommand.Request.forBooking(id, 1, /* isLongLived= */ false);
         Operation<?> cancellation = request.createExecution(new Command.Cancel(new BookingReference(id, departure)));
         Operation<?> sale = request.createExecution(new Command.Buy(
                 id, List.of(new LineRequest.NamedSeats(departure, 0, 1, List.of(new Seat(0, 0)))), new byte[0]));

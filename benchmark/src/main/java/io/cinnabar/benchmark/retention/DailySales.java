@@ -188,7 +188,8 @@ final class DailySales implements AutoCloseable {
     }
 
     private static KeyedCommand<?> wrapCommand(Command.BookingCommand command) {
-        return KeyedCommand.Request.forBooking(command.getBookingId().low(), true)
+        return KeyedCommand.Request.forBooking(
+                        command.getBookingId(), command.getBookingId().low(), true)
                 .createExecution(command);
     }
 

@@ -14,6 +14,7 @@ import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Rejection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -41,15 +42,13 @@ final class CommandExecutor {
             Function<List<LineRequest>, Command.BookingCommand> commandFactory,
             long fingerprint,
             @Nullable UUID requestId) {
-        PendingRequest<DescribedReceipt> request = beginBookingRequest(fingerprint, requestId);
+        PendingRequest<DescribedReceipt> request = beginBookingRequest(id, fingerprint, requestId);
         List<DepartureId> departures = listDepartures(lines);
-        NamedInventory.checkCount("departure count", Set.copyOf(departures).size(), Limits.MAX_DEPARTURES_PER_BOOKING);
-        BookingReference reference = new BookingReference(
-                id,
-                departures.stream()
-                        .map(departure -> new BookingReference.Key(departure.getSegmentKey(), Parts.ALL_COACHES))
-                        .distinct()
-                        .toList());
+        Set<BookingReference.Key> keys = new HashSet<>();
+        departures.forEach(
+                departure -> keys.add(new BookingReference.Key(departure.getSegmentKey(), Parts.ALL_COACHES)));
+        NamedInventory.checkCount("departure count", keys.size(), Limits.MAX_DEPARTURES_PER_BOOKING);
+        BookingReference reference = new BookingReference(id, List.copyOf(keys));
         CompletableFuture<NamedResult<DescribedReceipt>> attempts = lineExecutor.executeLines(
                 request,
                 lines.stream().map(CompletedLine::new).toList(),
@@ -66,13 +65,13 @@ final class CommandExecutor {
                         purchase.details().clone())
                 : original;
         PendingRequest<DescribedReceipt> request =
-                beginBookingRequest(Fingerprints.computeForCommand(update), requestId);
+                beginBookingRequest(update.getBookingId(), Fingerprints.computeForCommand(update), requestId);
         return finishBookingRequest(request, executeUpdate(update, request), update.reference(), List.of());
     }
 
     CompletableFuture<NamedResult<NamedReceipt>> exchangeLines(NamedExchange exchange, @Nullable UUID requestId) {
-        PendingRequest<DescribedReceipt> request =
-                beginBookingRequest(Fingerprints.computeForExchange(exchange), requestId);
+        PendingRequest<DescribedReceipt> request = beginBookingRequest(
+                exchange.removal().getBookingId(), Fingerprints.computeForExchange(exchange), requestId);
         CompletableFuture<NamedResult<DescribedReceipt>> outcome = exchange.hasIncompleteLine()
                 ? executeIncompleteExchange(request, exchange)
                 : executeExchange(
@@ -107,9 +106,10 @@ final class CommandExecutor {
         }));
     }
 
-    private PendingRequest<DescribedReceipt> beginBookingRequest(long fingerprint, @Nullable UUID requestId) {
+    private PendingRequest<DescribedReceipt> beginBookingRequest(
+            BookingId id, long fingerprint, @Nullable UUID requestId) {
         return new PendingRequest<>(
-                submitter, KeyedCommand.Request.forBooking(fingerprint, requestId != null), requestId);
+                submitter, KeyedCommand.Request.forBooking(id, fingerprint, requestId != null), requestId);
     }
 
     private PendingRequest<Change> beginDepartureRequest(long fingerprint, @Nullable UUID requestId) {

@@ -214,6 +214,45 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         long minRetentionEnd = getMinRetentionEnd(array, offset, isTimed);
         retentionEnd = isTimed ? minRetentionEnd : retentionEnd;
         boolean isLongLived = retentionEnd > minRetentionEnd;
+        if (isTimed && result.getLength() - resultOffset < MAX_RESULT_LENGTH) {
+            storeCompactRecord(array, offset, context, retentionEnd, result, resultOffset);
+        } else {
+            storeRecords(array, offset, context, retentionEnd, isLongLived, result, resultOffset);
+        }
+        if (EngineRules.forEntry(context).convertsResults()) {
+            results.markConverted(shared); // This result may have created the store.
+        }
+    }
+
+    private void storeCompactRecord(
+            byte[] array,
+            int offset,
+            ExecutionContext context,
+            long retentionEnd,
+            ByteWriter result,
+            int resultOffset) {
+        int length = result.getLength() - resultOffset;
+        ResultRecords.writeCompactHeader(
+                encodedRecord,
+                Envelope.getRequestIdHigh(array, offset),
+                Envelope.getRequestIdLow(array, offset),
+                ResultRecords.packFields(retentionEnd, false, length),
+                policy.getFingerprint(array, offset));
+        encodedRecord.writeBytes(result.getArray(), resultOffset, length);
+        results.append(context.getSharedSegment(), encodedRecord, context.getLogTime());
+    }
+
+    private void storeRecords(
+            byte[] array,
+            int offset,
+            ExecutionContext context,
+            long retentionEnd,
+            boolean isLongLived,
+            ByteWriter result,
+            int firstResultOffset) {
+        Segment shared = context.getSharedSegment();
+        long logTime = context.getLogTime();
+        int resultOffset = firstResultOffset;
         long fingerprint = policy.getFingerprint(array, offset);
         int extension = CommandFingerprints.getExtension(fingerprint);
         int part = 0;
@@ -235,9 +274,6 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             results.append(shared, encodedRecord.writeBytes(result.getArray(), resultOffset, length), logTime);
             resultOffset += length;
         } while (resultOffset < result.getLength());
-        if (EngineRules.forEntry(context).convertsResults()) {
-            results.markConverted(shared); // This result may have created the store.
-        }
     }
 
     private void answerRetry(byte[] array, int offset, int firstRecord, ExecutionContext context, ByteWriter result) {

@@ -5,6 +5,7 @@ import io.cinnabar.engine.image.Prefetcher;
 import io.cinnabar.engine.partition.IndexBuffer;
 import io.cinnabar.engine.partition.KeyedHash;
 import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.protocol.TimedIds;
 
 /**
  * Finds the stored results of one partition by key and request id. It is a hash table of one-line buckets with linear
@@ -48,8 +49,9 @@ final class ResultIndex {
     private int foundTableNumber;
     private int foundEntry;
 
+    /** Ignores {@code key} for a timed id, whose record may lack it. */
     static int computeHash(long key, long idHigh, long idLow) {
-        return (int) KeyedHash.hashId(idHigh ^ KeyedHash.permuteKey(key), idLow);
+        return (int) KeyedHash.hashId(TimedIds.isTimed(idHigh) ? idHigh : idHigh ^ KeyedHash.permuteKey(key), idLow);
     }
 
     /** Returns whether {@code segment} has an index that is usable at {@code logTime}. */

@@ -9,13 +9,15 @@ import io.cinnabar.protocol.CommandFingerprints;
  * The layout of a stored result. Records are not aligned.
  *
  * <pre>
- *  0  i64  the command's first key
+ *  0  i64  the command's first key; in a compact record, the fingerprint
  *  8  i128 request id
- * 24  i64  from the highest bit: a flag for an extension, 47 bits of retention end, a flag for a long-lived result, and 15
- *          bits for the length after the header
+ * 24  i64  from the highest bit: a flag for an extension, a flag for a compact record, 46 bits of retention end, a flag
+ *          for a long-lived result, and 15 bits for the length after the header
  * 32  i32  the fingerprint's checksum
  * 36       the fingerprint's i32 extension if it is flagged, then the result
  * </pre>
+ *
+ * A compact record has a timed request id, which identifies it without the key. Its result starts at offset 32.
  */
 final class ResultRecords {
     static final int HEADER_BYTES = 36;
@@ -26,6 +28,10 @@ final class ResultRecords {
     private static final int FINGERPRINT_OFFSET = 32;
     private static final int LONG_LIVED_FLAG = 1 << 15;
     private static final long EXTENSION_FLAG = Long.MIN_VALUE;
+
+    private static final long COMPACT_FLAG = 1L << 62;
+    private static final long LAYOUT_FLAGS = EXTENSION_FLAG | COMPACT_FLAG;
+    private static final int COMPACT_HEADER_BYTES = 32;
 
     private ResultRecords() {}
 
@@ -43,6 +49,12 @@ final class ResultRecords {
         Bytes.putLong(array, ID_LOW_OFFSET, idLow);
         Bytes.putLong(array, ID_HIGH_OFFSET, idHigh);
         Bytes.putLong(array, 0, key);
+    }
+
+    /** Is {@link #writeHeader} for a compact record. */
+    static void writeCompactHeader(ByteWriter target, long idHigh, long idLow, long fields, long fingerprint) {
+        writeHeader(target, fingerprint, idHigh, idLow, fields | COMPACT_FLAG, 0);
+        target.truncate(COMPACT_HEADER_BYTES);
     }
 
     /** Directly follows {@link #writeHeader}. */
@@ -66,13 +78,13 @@ final class ResultRecords {
     }
 
     static long getRetentionEnd(long fields) {
-        return (fields & ~EXTENSION_FLAG) >> Character.SIZE;
+        return (fields & ~LAYOUT_FLAGS) >> Character.SIZE;
     }
 
     static boolean hasIdentity(Image image, int record, long key, long idHigh, long idLow) {
         return image.getLong(record + ID_LOW_OFFSET) == idLow
                 && image.getLong(record + ID_HIGH_OFFSET) == idHigh
-                && image.getLong(record) == key;
+                && (image.getLong(record) == key || isCompact(getFields(image, record)));
     }
 
     static int computeHash(Image image, int record) {
@@ -85,7 +97,7 @@ final class ResultRecords {
     }
 
     static void setRetentionEnd(Image image, int record, long retentionEnd) {
-        long fields = (getFields(image, record) & EXTENSION_FLAG)
+        long fields = (getFields(image, record) & LAYOUT_FLAGS)
                 | retentionEnd << Character.SIZE
                 | image.getChar(record + FIELDS_OFFSET);
         for (int index = 0; index < Long.BYTES; index++) { // The field may cross a line.
@@ -97,7 +109,18 @@ final class ResultRecords {
         return (fields & LONG_LIVED_FLAG) != 0;
     }
 
+    private static boolean isCompact(long fields) {
+        return (fields & COMPACT_FLAG) != 0;
+    }
+
+    private static int getHeaderBytes(long fields) {
+        return isCompact(fields) ? COMPACT_HEADER_BYTES : HEADER_BYTES;
+    }
+
     static long getFingerprint(Image image, int record) {
+        if (isCompact(getFields(image, record))) {
+            return image.getLong(record);
+        }
         return CommandFingerprints.packFingerprint(
                 image.getInt(record + FINGERPRINT_OFFSET),
                 hasExtension(image, record) ? image.getInt(record + HEADER_BYTES) : 0);
@@ -108,11 +131,11 @@ final class ResultRecords {
     }
 
     static int getRecordBytes(long fields) {
-        return HEADER_BYTES + ((int) fields & (LONG_LIVED_FLAG - 1));
+        return getHeaderBytes(fields) + ((int) fields & (LONG_LIVED_FLAG - 1));
     }
 
     static void copyResult(Image image, int record, ByteWriter target) {
-        int resultOffset = HEADER_BYTES + (hasExtension(image, record) ? Integer.BYTES : 0);
+        int resultOffset = getHeaderBytes(getFields(image, record)) + (hasExtension(image, record) ? Integer.BYTES : 0);
         int length = getRecordBytes(getFields(image, record)) - resultOffset;
         int offset = target.reserve(length);
         image.getBytes(record + resultOffset, target.getArray(), offset, length);
@@ -122,7 +145,7 @@ final class ResultRecords {
         ByteWriter result = new ByteWriter(getRecordBytes(getFields(image, record)));
         copyResult(image, record, result);
         return new StoredResult(
-                image.getLong(record),
+                isCompact(getFields(image, record)) ? 0 : image.getLong(record),
                 image.getLong(record + ID_HIGH_OFFSET),
                 image.getLong(record + ID_LOW_OFFSET),
                 (int) getFingerprint(image, record),

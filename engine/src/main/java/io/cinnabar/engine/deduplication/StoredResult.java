@@ -3,7 +3,7 @@ package io.cinnabar.engine.deduplication;
 /**
  * A copy of one stored result, for moving it to another image.
  *
- * @param key the first key of its command
+ * @param key the first key of its command, or 0 if a timed request id identifies it alone
  * @param fingerprint the checksum alone; only results from before format version 7 are moved
  * @param retentionEnd the last log time at which it is kept
  * @param isLongLived whether the {@link ResultPolicy} kept it beyond its command's deadline

@@ -51,7 +51,10 @@ public record BookingReference(BookingId id, List<Key> keys) {
     }
 
     static BookingReference read(ByteReader reader) {
-        BookingId id = BookingId.read(reader);
+        return readKeys(reader, BookingId.read(reader));
+    }
+
+    static BookingReference readKeys(ByteReader reader, BookingId id) {
         Key[] keys = new Key[reader.readUnsignedByte()];
         for (int index = 0; index < keys.length; index++) {
             keys[index] = new Key(reader.readLong(), (int) Varints.read(reader));
@@ -61,6 +64,10 @@ public record BookingReference(BookingId id, List<Key> keys) {
 
     void write(ByteWriter writer) {
         id.write(writer);
+        writeKeys(writer);
+    }
+
+    void writeKeys(ByteWriter writer) {
         writer.writeByte(keys.size());
         for (Key key : keys) {
             Varints.write(writer.writeLong(key.segmentKey), Integer.toUnsignedLong(key.coachMask));

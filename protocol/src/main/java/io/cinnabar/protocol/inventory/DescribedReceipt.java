@@ -28,10 +28,25 @@ public record DescribedReceipt(
     /** A seat with its coach and class. */
     public record SeatLabels(String coach, String seat, String travelClass) {}
 
-    public void write(ByteWriter writer) {
-        writer.writeEnum(status).writeBoolean(reference != null);
-        if (reference != null) {
-            reference.write(writer);
+    /** Follows the status. Serialized by ordinal. */
+    private enum Form {
+        WITHOUT_REFERENCE,
+        FULL,
+        /** The reference lacks the booking id. A seat has an empty coach, and no class, if both are those of the seat before. */
+        COMPACT
+    }
+
+    private static final Form[] FORMS = Form.values();
+
+    /** Clients of release 0.2.0 cannot read it if {@code isCompact}. */
+    public void write(ByteWriter writer, boolean isCompact) {
+        writer.writeEnum(status);
+        if (reference == null) {
+            writer.writeEnum(Form.WITHOUT_REFERENCE);
+        } else if (isCompact) {
+            reference.writeKeys(writer.writeEnum(Form.COMPACT));
+        } else {
+            reference.write(writer.writeEnum(Form.FULL));
         }
         Varints.write(writer, version);
         Varints.write(writer, expiryTime);
@@ -40,18 +55,17 @@ public record DescribedReceipt(
             writer.writeByte(line.lineNumber);
             writeCall(writer, line.from);
             writeCall(writer, line.to);
-            writer.writeByte(line.seats.size());
-            for (SeatLabels seat : line.seats) {
-                DefinitionCodec.writeText(writer, seat.coach);
-                DefinitionCodec.writeText(writer, seat.seat);
-                DefinitionCodec.writeText(writer, seat.travelClass);
-            }
+            writeSeats(writer, line.seats, isCompact);
         }
     }
 
-    static DescribedReceipt read(ByteReader reader) {
+    static DescribedReceipt read(ByteReader reader, BookingId id) {
         BookingStatus status = BookingStatus.read(reader);
-        BookingReference reference = reader.readBoolean() ? BookingReference.read(reader) : null;
+        BookingReference reference = switch (reader.readEnum(FORMS)) {
+            case WITHOUT_REFERENCE -> null;
+            case FULL -> BookingReference.read(reader);
+            case COMPACT -> BookingReference.readKeys(reader, id);
+        };
         int version = (int) Varints.read(reader);
         long expiryTime = Varints.read(reader);
         List<Line> lines = new ArrayList<>();
@@ -59,23 +73,45 @@ public record DescribedReceipt(
             int lineNumber = reader.readUnsignedByte();
             Call from = readCall(reader);
             Call to = readCall(reader);
-            List<SeatLabels> seats = new ArrayList<>();
-            for (int seatCount = reader.readUnsignedByte(); seatCount > 0; seatCount--) {
-                seats.add(new SeatLabels(
-                        DefinitionCodec.readText(reader),
-                        DefinitionCodec.readText(reader),
-                        DefinitionCodec.readText(reader)));
-            }
-            lines.add(new Line(lineNumber, from, to, seats));
+            lines.add(new Line(lineNumber, from, to, readSeats(reader)));
         }
         return new DescribedReceipt(reference, status, version, expiryTime, lines);
     }
 
-    /** Returns the reference in an encoded receipt, whose lines may be cut off, or null unless it has version 1. */
+    /** Returns the reference in a receipt that is not compact, whose lines may be cut off, or null unless it has version 1. */
     public static @Nullable BookingReference readFirstReference(ByteReader reader) {
         BookingStatus.read(reader);
         BookingReference reference = reader.readBoolean() ? BookingReference.read(reader) : null;
         return Varints.read(reader) == 1 ? reference : null;
+    }
+
+    private static void writeSeats(ByteWriter writer, List<SeatLabels> seats, boolean isCompact) {
+        writer.writeByte(seats.size());
+        String previousCoach = "";
+        for (SeatLabels seat : seats) {
+            boolean isSameCoach = isCompact && seat.coach.equals(previousCoach);
+            DefinitionCodec.writeText(writer, isSameCoach ? "" : seat.coach);
+            DefinitionCodec.writeText(writer, seat.seat);
+            if (!isSameCoach) {
+                DefinitionCodec.writeText(writer, seat.travelClass);
+            }
+            previousCoach = seat.coach;
+        }
+    }
+
+    private static List<SeatLabels> readSeats(ByteReader reader) {
+        List<SeatLabels> seats = new ArrayList<>();
+        for (int seatCount = reader.readUnsignedByte(); seatCount > 0; seatCount--) {
+            String coach = DefinitionCodec.readText(reader);
+            String seat = DefinitionCodec.readText(reader);
+            if (coach.isEmpty() && !seats.isEmpty()) {
+                SeatLabels previous = seats.get(seats.size() - 1);
+                seats.add(new SeatLabels(previous.coach, seat, previous.travelClass));
+            } else {
+                seats.add(new SeatLabels(coach, seat, DefinitionCodec.readText(reader)));
+            }
+        }
+        return seats;
     }
 
     private static void writeCall(ByteWriter writer, Call call) {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * keys    the home segment, then those of the command
  * body    u8 marker, i32 checksum, bool isLongLived, bool hasCommand, i32 extension if the marker has one,
  *         the command's envelope or a result
- * result  string message, then a command's result, with a {@link DescribedReceipt} in place of a {@link Receipt}
+ * result  string message, then a command's result, with a {@link DescribedReceipt} in place of a {@link Receipt},
+ *         which is compact under a timed request id
  * </pre>
  *
  * @param <T> the value of an accepted request
@@ -85,8 +86,8 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
      * @param valueDecoder {@link DescribedReceipt#read} for a booking command, otherwise {@link Change#read}
      */
     public record Request<T>(long fingerprint, boolean isLongLived, Function<ByteReader, T> valueDecoder) {
-        public static Request<DescribedReceipt> forBooking(long fingerprint, boolean isLongLived) {
-            return new Request<>(fingerprint, isLongLived, DescribedReceipt::read);
+        public static Request<DescribedReceipt> forBooking(BookingId id, long fingerprint, boolean isLongLived) {
+            return new Request<>(fingerprint, isLongLived, reader -> DescribedReceipt.read(reader, id));
         }
 
         public static Request<Change> forDeparture(long fingerprint, boolean isLongLived) {

@@ -14,6 +14,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureFilter;
@@ -186,7 +187,8 @@ class ConcurrentChangeTests extends NamedInventoryTestBase {
                 int fingerprint = Bytes.getInt(
                         envelope, Envelope.getCommandBodyOffset(envelope, 0) + KeyedCommand.FINGERPRINT_OFFSET);
                 submit(
-                                KeyedCommand.Request.forBooking(Integer.toUnsignedLong(fingerprint), true)
+                                KeyedCommand.Request.forBooking(
+                                                new BookingId(0, 0), Integer.toUnsignedLong(fingerprint), true)
                                         .createRejection(rejection, "replaced"),
                                 key)
                         .join();

@@ -285,7 +285,7 @@ class KeyRetentionTests extends NamedInventoryTestBase {
     @Test
     void theReceiptOfASellerDoesNotAnswerAnAdministrativeCommand() {
         BookingReference reference = parseReference(buy(createLine("1"), createLine("1")));
-        var request = KeyedCommand.Request.forBooking(7, true);
+        var request = KeyedCommand.Request.forBooking(reference.id(), 7, true);
         submit(request.createExecution(new Command.Cancel(reference, 1, Set.of(0))), key)
                 .join()
                 .result()
@@ -322,7 +322,8 @@ class KeyRetentionTests extends NamedInventoryTestBase {
         Rejection rejection = new Rejection(Cause.STOP_NOT_FOUND, 0, null, 0);
         for (int count = 0; count < storedKilobytes; count++) {
             submit(
-                            KeyedCommand.Request.forBooking(0, true).createRejection(rejection, "x".repeat(960)),
+                            KeyedCommand.Request.forBooking(new BookingId(0, 0), 0, true)
+                                    .createRejection(rejection, "x".repeat(960)),
                             keysOfOnePartition.next())
                     .join();
         }

@@ -150,9 +150,10 @@ final class BookingLifecycle {
                 : Objects.requireNonNull(result.getRejection().currentReference());
     }
 
-    private Result<DescribedReceipt> executeWithKey(Command<Receipt> command, List<Runnable> lateRetries) {
+    private Result<DescribedReceipt> executeWithKey(Command.BookingCommand command, List<Runnable> lateRetries) {
         Supplier<KeyedCommand.Outcome<DescribedReceipt>> call = caller.createShortLivedCall(
-                KeyedCommand.Request.forBooking(random.nextInt(), true).createExecution(command));
+                KeyedCommand.Request.forBooking(command.getBookingId(), random.nextInt(), true)
+                        .createExecution(command));
         Result<DescribedReceipt> result = call.get().result();
         lateRetries.add(() -> {
             Result<DescribedReceipt> retried = call.get().result();

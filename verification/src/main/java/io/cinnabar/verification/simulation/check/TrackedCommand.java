@@ -47,7 +47,10 @@ public final class TrackedCommand {
     TrackedCommand(Command<?> command, boolean isKeyed, long requestId, long deadline) {
         this.command = command;
         this.requestId = requestId;
-        keyedCommand = isKeyed ? KeyedCommand.Request.forBooking(0, true).createExecution(command) : null;
+        keyedCommand = isKeyed
+                ? KeyedCommand.Request.forBooking(((Command.BookingCommand) command).getBookingId(), 0, true)
+                        .createExecution(command)
+                : null;
         envelope = encodeEnvelope(deadline);
     }
 
