@@ -6,6 +6,7 @@ import io.cinnabar.engine.partition.IndexBuffer;
 import io.cinnabar.engine.partition.KeyedHash;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
+import io.cinnabar.protocol.TimedIds;
 import java.util.Arrays;
 
 /**
@@ -38,6 +39,8 @@ public final class DeparturePrefetcher {
         int classIndex;
         char firstSeat;
         boolean isExtended;
+        boolean hasTimedId;
+        int historyBlock;
         int share;
         int expiredShare;
         int forgottenShare;
@@ -58,6 +61,10 @@ public final class DeparturePrefetcher {
     private final AccessList sales = new AccessList();
     private final AccessList lookups = new AccessList();
     private final AccessList removals = new AccessList();
+
+    /** The removals that read or write a used id. */
+    private final AccessList endings = new AccessList();
+
     private final AccessList counts = new AccessList();
 
     /** The accesses of commands that will find holds to expire or to forget. */
@@ -96,7 +103,10 @@ public final class DeparturePrefetcher {
             removals.addIf(freesSeats, accessCount);
             Access access = addAccess(segment, logTime, lookups, prefetcher);
             addBookingId(access, segment, idHigh, idLow, prefetcher);
-            if (freesSeats) {
+            // The end of a booking whose id has expired leaves no history.
+            boolean readsHistory = freesSeats && !(TimedIds.isTimed(idHigh) && TimedIds.isExpired(idHigh, logTime));
+            endings.addIf(readsHistory, accessCount - 1);
+            if (readsHistory) {
                 addUsedId(access, segment, idHigh, idLow, prefetcher);
             }
         }
@@ -123,6 +133,8 @@ public final class DeparturePrefetcher {
         addSaleSuccessors(group);
         addShareSuccessors(group);
         addDueShares(group);
+        addHistoryEnds(group, sales);
+        addHistoryEnds(group, endings);
         group.getPrefetcher().load();
         addFreedSeats(group);
         addExpiredSeats(group);
@@ -130,6 +142,7 @@ public final class DeparturePrefetcher {
         sales.count = 0;
         lookups.count = 0;
         removals.count = 0;
+        endings.count = 0;
         counts.count = 0;
         expiries.count = 0;
     }
@@ -158,6 +171,7 @@ public final class DeparturePrefetcher {
     }
 
     private static void addUsedId(Access access, Segment segment, long idHigh, long idLow, Prefetcher prefetcher) {
+        access.hasTimedId = TimedIds.isTimed(idHigh);
         access.historyHash = UsedIds.hashEntry(UsedIds.computeFingerprint(idHigh, idLow));
         segment.wrapIndex(RootLayout.HISTORY_INDEX_NUMBER, access.historyIndex);
         HashIndex.prefetch(access.historyIndex, access.historyHash, prefetcher);
@@ -186,7 +200,10 @@ public final class DeparturePrefetcher {
             Access access = accesses[sales.indexes[number]];
             Image image = group.getImage(access.partitionNumber);
             int root = access.root;
-            image.prefetchForWrite(image.getInt(root + RootLayout.NEXT_USED_ID_OFFSET), prefetcher);
+            addHistoryBlock(access, image, prefetcher);
+            if (!access.hasTimedId) {
+                image.prefetchForWrite(image.getInt(root + RootLayout.NEXT_USED_ID_OFFSET), prefetcher);
+            }
             image.prefetchForWrite(SlotPool.locatePrediction(image, root + RootLayout.BOOKING_POOL_OFFSET), prefetcher);
             image.prefetch(HashIndex.predictValue(access.historyIndex, access.historyHash, prefetcher), prefetcher);
             image.prefetch(HashIndex.predictValue(access.bookingIndex, access.bookingHash, prefetcher), prefetcher);
@@ -215,12 +232,29 @@ public final class DeparturePrefetcher {
 
     private void addUsedIds(RequestGroup group) {
         Prefetcher prefetcher = group.getPrefetcher();
-        for (int number = 0; number < removals.count; number++) {
-            Access access = accesses[removals.indexes[number]];
+        for (int number = 0; number < endings.count; number++) {
+            Access access = accesses[endings.indexes[number]];
             Image image = group.getImage(access.partitionNumber);
-            int usedId = HashIndex.predictValue(access.historyIndex, access.historyHash, prefetcher);
-            int nextUsedId = image.getInt(access.root + RootLayout.NEXT_USED_ID_OFFSET);
-            image.prefetchForWrite(usedId == HashIndex.END ? nextUsedId : usedId, prefetcher);
+            addHistoryBlock(access, image, prefetcher);
+            image.prefetch(HashIndex.predictValue(access.historyIndex, access.historyHash, prefetcher), prefetcher);
+        }
+    }
+
+    private static void addHistoryBlock(Access access, Image image, Prefetcher prefetcher) {
+        access.historyBlock = image.getInt(access.root + RootLayout.FORWARDS_OFFSET);
+        image.prefetchForWrite(access.historyBlock, prefetcher);
+    }
+
+    /** Loads where each access of {@code list} appends its used id. */
+    private void addHistoryEnds(RequestGroup group, AccessList list) {
+        for (int number = 0; number < list.count; number++) {
+            Access access = accesses[list.indexes[number]];
+            Image image = group.getImage(access.partitionNumber);
+            if (access.hasTimedId) {
+                TimedUsedIds.prefetchEnd(image, access.historyBlock, group.getPrefetcher());
+            } else if (list == endings) {
+                UsedIds.prefetchPurchaseEnd(image, access.historyBlock, group.getPrefetcher());
+            }
         }
     }
 

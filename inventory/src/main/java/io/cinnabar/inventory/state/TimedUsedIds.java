@@ -1,6 +1,7 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.image.Prefetcher;
 import io.cinnabar.protocol.TimedIds;
 
 /**
@@ -32,6 +33,15 @@ final class TimedUsedIds {
     TimedUsedIds(StoredDeparture departure, HistoryIndex historyIndex) {
         this.departure = departure;
         this.historyIndex = historyIndex;
+    }
+
+    /** Loads the lines that the next entry writes. {@code block} is that of the {@link ForwardTable}, and is loaded. */
+    static void prefetchEnd(Image image, int block, Prefetcher prefetcher) {
+        if (block != Image.NULL) {
+            int chunk = image.getInt(block + LAST_CHUNK_OFFSET);
+            image.prefetchForWrite(chunk, prefetcher);
+            image.prefetch(locateEntry(chunk, image.getInt(block + COUNT_OFFSET) % ENTRIES_PER_CHUNK), prefetcher);
+        }
     }
 
     int getCount() {

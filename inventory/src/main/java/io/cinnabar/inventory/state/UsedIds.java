@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.image.Prefetcher;
 import io.cinnabar.engine.partition.KeyedHash;
 import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.Limits;
@@ -50,6 +51,14 @@ final class UsedIds {
     /** It needs no secret: a client that knows an id well enough to compute a collision can send that id itself. */
     static long computeFingerprint(long idHigh, long idLow) {
         return HASHER.hashLongLongToLong(idHigh, idLow) & ~COUNT_MASK;
+    }
+
+    /** Loads the line that the next purchase writes. {@code block} is that of the {@link ForwardTable}, and is loaded. */
+    static void prefetchPurchaseEnd(Image image, int block, Prefetcher prefetcher) {
+        if (block != Image.NULL) {
+            image.prefetchForWrite(
+                    image.getInt(block + PURCHASE_RING_OFFSET + RootLayout.NEXT_USED_ID_OFFSET), prefetcher);
+        }
     }
 
     static long hashEntry(long entry) {
