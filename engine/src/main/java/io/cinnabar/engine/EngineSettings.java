@@ -5,8 +5,8 @@ package io.cinnabar.engine;
  *
  * @param workerCount how many of the worker executors to use
  * @param quantum the operations after which a worker task resubmits itself, at the end of a group
- * @param spinCount how often a worker that expects work from another one polls before its task ends; 0 in simulations
- * @param requestsPerWorker one more worker is used for each this many requests in flight
+ * @param spinCount how often a worker that expects work from another one yields and polls before its task ends; 0 in simulations
+ * @param requestsPerWorker n workers are used for up to n * n times this many requests in flight
  * @param steadyWorkerCount more workers than this are used only for a backlog, since they would delay the other threads
  * @param windowBytes bounds the entries in flight, and separately the reads, with their scheduling records
  * @param loadingWindowBytes replaces {@code windowBytes} while partitions are pending, so that requests overtake.
@@ -37,7 +37,7 @@ public record EngineSettings(
             /* scheduler= */ SchedulerKind.CHAIN,
             /* workerCount= */ 8,
             /* quantum= */ 4096,
-            /* spinCount= */ 4000,
+            /* spinCount= */ 30,
             /* requestsPerWorker= */ 256,
             /* steadyWorkerCount= */ computeSteadyWorkerCount(
                     Runtime.getRuntime().availableProcessors()),
@@ -112,11 +112,19 @@ public record EngineSettings(
                 maxReadResultBytes);
     }
 
-    /** Returns how many workers should execute {@code inFlightCount} incomplete requests. */
+    /** Returns a number of requests in flight at which every worker is active. */
+    public long getBacklogRequestCount() {
+        return (long) BACKLOG_FACTOR * workerCount * requestsPerWorker;
+    }
+
+    /**
+     * Returns how many workers should execute {@code inFlightCount} incomplete requests. Few busy workers take less
+     * processor time than many that wait for each other; see journal/peak-throughput.md.
+     */
     public int computeActiveWorkerCount(long inFlightCount) {
-        long neededCount = Math.ceilDiv(inFlightCount, requestsPerWorker);
-        long allowedCount = Math.max(steadyWorkerCount, neededCount / BACKLOG_FACTOR);
-        return Math.clamp(Math.min(neededCount, allowedCount), 1, workerCount);
+        long shareCount = Math.ceilDiv(inFlightCount, requestsPerWorker);
+        long steadyCount = Math.min(steadyWorkerCount, (long) Math.ceil(Math.sqrt((double) shareCount)));
+        return Math.clamp(Math.max(steadyCount, shareCount / BACKLOG_FACTOR), 1, workerCount);
     }
 
     static int computeSteadyWorkerCount(int coreCount) {

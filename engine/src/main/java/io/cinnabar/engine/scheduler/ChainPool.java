@@ -47,6 +47,10 @@ final class ChainPool {
         return pollingCount.getAndUpdate(count -> Math.min(count + 1, MAX_POLLING_COUNT)) < MAX_POLLING_COUNT;
     }
 
+    boolean hasPollingWorker() {
+        return pollingCount.get() > 0;
+    }
+
     void stopPolling() {
         pollingCount.decrementAndGet();
     }

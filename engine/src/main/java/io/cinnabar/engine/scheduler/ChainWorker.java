@@ -33,13 +33,14 @@ final class ChainWorker extends Worker {
     }
 
     @Override
+    @SuppressWarnings("ThreadPriorityCheck") // Correctness does not depend on the yield.
     int step(OperationRunner runner) {
         formGroup();
         if (groupLength == 0 && pool.hasSeveralActive() && pool.isActive(workerIndex) && pool.tryStartPolling()) {
             // Another worker is likely to supply work sooner than this one could be woken.
             runner.flush();
             for (int spin = 0; groupLength == 0 && spin < spinCount; spin++) {
-                Thread.onSpinWait();
+                Thread.yield(); // The worker that holds the next dependency may be waiting for this processor.
                 if (pool.hasOperations()) {
                     formGroup();
                 }
@@ -62,8 +63,8 @@ final class ChainWorker extends Worker {
                     resolveSuccessor(batch, access);
                 }
             }
-            if (!ready.isEmpty() && index + 1 < groupLength && !pool.hasOperations() && pool.hasSeveralActive()) {
-                // Other workers have nothing to take, so these need not wait for the end of this group.
+            if (!ready.isEmpty() && index + 1 < groupLength && !pool.hasOperations() && pool.hasPollingWorker()) {
+                // That worker has nothing to take. Waking one would cost more than the rest of this group.
                 pool.submitResumed(ready, 0);
                 ready.clear();
             }

@@ -292,9 +292,7 @@ public final class Dispatcher {
 
     /** Captures take far longer than requests, and delay all later ones, so they get every worker. */
     private long getLoad(Batch batch) {
-        return batch.kind == Batch.Kind.CAPTURE
-                ? (long) settings.workerCount() * settings.requestsPerWorker()
-                : batch.count;
+        return batch.kind == Batch.Kind.CAPTURE ? settings.getBacklogRequestCount() : batch.count;
     }
 
     /** Thread-safe. */
