@@ -31,14 +31,14 @@ public record EngineSettings(
     /** What consensus, the log, the network and checkpoints need near saturation. See journal/write-path.md. */
     private static final int OTHER_CORE_COUNT = 4;
 
-    private static final int BACKLOG_FACTOR = 8;
+    private static final int BACKLOG_FACTOR = 2;
 
     public static final EngineSettings DEFAULT = new EngineSettings(
             /* scheduler= */ SchedulerKind.CHAIN,
             /* workerCount= */ 8,
             /* quantum= */ 4096,
             /* spinCount= */ 30,
-            /* requestsPerWorker= */ 256,
+            /* requestsPerWorker= */ 1024,
             /* steadyWorkerCount= */ computeSteadyWorkerCount(
                     Runtime.getRuntime().availableProcessors()),
             /* windowBytes= */ 4L << 20,

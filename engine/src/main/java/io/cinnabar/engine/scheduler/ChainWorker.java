@@ -11,6 +11,8 @@ final class ChainWorker extends Worker {
     /** A longer group overlaps more cache misses, but delays the busiest chain; see journal/partition-scheduling.md. */
     static final int MAX_GROUP_LENGTH = 16;
 
+    private static final int FIRST_TAKE_COUNT = 2;
+
     private final BatchTable batches;
     private final ChainPool pool;
     private final int spinCount;
@@ -99,7 +101,7 @@ final class ChainWorker extends Worker {
         if (readyIndex < ready.size()) {
             pool.submitResumed(ready, readyIndex);
         } else if (groupLength <= group.length / 2 && pool.hasOperations() && pool.isActive(workerIndex)) {
-            takeFromPool();
+            fillFromPool();
         } else if (pool.hasOperations()) {
             // This worker may fill its groups from one chain for seconds.
             pool.wakeAnotherWorker();
@@ -107,14 +109,29 @@ final class ChainWorker extends Worker {
         ready.clear();
     }
 
-    private void takeFromPool() {
+    /** Takes only as many operations as fill the group with their chains, which share the memory of a partition. */
+    private void fillFromPool() {
+        int startLength = groupLength;
+        int takenCount = takeFromPool(FIRST_TAKE_COUNT);
+        // A smaller count means that the rest is the share of other workers.
+        if (takenCount == FIRST_TAKE_COUNT && pool.hasOperations()) {
+            int remainingCount = (group.length - groupLength) * takenCount / (groupLength - startLength);
+            if (remainingCount > 0) {
+                takeFromPool(remainingCount);
+            }
+        }
+    }
+
+    /** Appends up to {@code maxCount} operations and their chains, and returns the number of those operations. */
+    private int takeFromPool(int maxCount) {
         ready.clear();
-        pool.take(group.length - groupLength, ready);
+        pool.take(maxCount, ready);
         int firstIndex = groupLength;
         for (int index = 0; index < ready.size(); index++) {
             group[groupLength++] = ready.getLong(index);
         }
         followChains(firstIndex);
+        return ready.size();
     }
 
     /** Appends the successors that wait only for the group's operations from {@code firstIndex} on, while they fit. */
