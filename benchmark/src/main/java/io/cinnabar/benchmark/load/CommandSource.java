@@ -56,6 +56,11 @@ final class CommandSource extends RequestSource<PlannedCommand, Result<Receipt>>
     }
 
     @Override
+    long loadContext(PlannedCommand planned) {
+        return seller.loadBooking(planned);
+    }
+
+    @Override
     void handleResult(
             PlannedCommand planned, Result<Receipt> result, long intendedNanos, long replyNanos, Interval interval) {
         Counter outcome = seller.applyResult(planned, result, replyNanos);

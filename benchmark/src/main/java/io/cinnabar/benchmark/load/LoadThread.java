@@ -11,7 +11,8 @@ import java.util.function.LongConsumer;
  * requests in flight it falls behind, and since latency counts from the intended time, the delay is still measured.
  */
 final class LoadThread implements AutoCloseable {
-    private static final long MIN_PARK_NANOS = 100_000;
+    /** A wake-up costs as much as several commands. The wait counts as latency. */
+    private static final long MIN_PARK_NANOS = 250_000;
 
     /** Replies are timed when they arrive, so at a low rate this thread can leave a small machine's core to the client. */
     private static final long MAX_PARK_NANOS = 1_000_000;

@@ -8,6 +8,8 @@ import io.cinnabar.benchmark.system.Session;
 import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.ResultCallback;
 import io.cinnabar.protocol.Operation;
+import java.util.ArrayList;
+import java.util.List;
 import org.jctools.queues.MpscArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +23,16 @@ import org.jspecify.annotations.Nullable;
 abstract class RequestSource<C, R> {
     static final int MAX_IN_FLIGHT_COUNT = 1 << 18;
 
+    private static final int GROUP_COUNT = 32;
+
     private final Session session;
     private final IntervalRecorder recorder;
     private final MpscArrayQueue<Request> replies = new MpscArrayQueue<>(MAX_IN_FLIGHT_COUNT);
+    private final List<Request> replyGroup = new ArrayList<>(GROUP_COUNT);
     private int inFlightCount;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+    private long loadedSum;
 
     RequestSource(Session session, Timeline timeline) {
         this.session = session;
@@ -39,13 +47,22 @@ abstract class RequestSource<C, R> {
     abstract void handleFailure(
             C context, CinnabarException failure, long intendedNanos, long replyNanos, Interval interval);
 
+    /** Reads the memory that the handling of a reply will access, and returns a value that depends on it. */
+    long loadContext(C context) {
+        return 0;
+    }
+
     final int getInFlightCount() {
         return inFlightCount;
     }
 
     /** Handles up to {@code maxCount} replies, and returns how many there were. */
     int processReplies(long nowNanos, int maxCount) {
-        int count = replies.drain(Request::process, maxCount);
+        int count = 0;
+        while (count < maxCount && replies.drain(replyGroup::add, Math.min(GROUP_COUNT, maxCount - count)) > 0) {
+            count += replyGroup.size();
+            processGroup();
+        }
         inFlightCount -= count;
         if (count < maxCount) {
             recorder.getInterval(nowNanos); // Publishes an interval that has ended, even if no reply followed it.
@@ -64,6 +81,17 @@ abstract class RequestSource<C, R> {
 
     final void closeSession() {
         session.close();
+    }
+
+    /** The cache misses of the first loop overlap. */
+    private void processGroup() {
+        long sum = 0;
+        for (Request request : replyGroup) {
+            sum += loadContext(request.context);
+        }
+        loadedSum += sum;
+        replyGroup.forEach(Request::process);
+        replyGroup.clear();
     }
 
     private final class Request implements ResultCallback<R> {

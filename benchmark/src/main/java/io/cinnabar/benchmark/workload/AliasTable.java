@@ -40,6 +40,8 @@ final class AliasTable {
         long bits = random.nextLong();
         int index = (int) (((bits >>> Integer.SIZE) * entries.length) >>> Integer.SIZE);
         long entry = entries[index];
-        return (bits & Integer.MAX_VALUE) < (entry >>> Integer.SIZE) ? index : (int) entry;
+        // A mispredicted branch on the entry would keep the cache misses of consecutive draws from overlapping.
+        int indexMask = (int) (((bits & Integer.MAX_VALUE) - (entry >>> Integer.SIZE)) >> Integer.SIZE);
+        return (index & indexMask) | ((int) entry & ~indexMask);
     }
 }

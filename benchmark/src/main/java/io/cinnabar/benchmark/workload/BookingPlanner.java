@@ -21,6 +21,7 @@ final class BookingPlanner {
     private final int sellerIndex;
     private final BookingLedger ledger;
     private final SplittableRandom random;
+    private final RankedDraws rankedDraws;
 
     // The line that was drawn last.
     private int departure;
@@ -41,6 +42,7 @@ final class BookingPlanner {
         this.sellerIndex = sellerIndex;
         this.ledger = workload.getLedger(sellerIndex);
         this.random = random;
+        this.rankedDraws = new RankedDraws(catalog, random, this::loadDraw);
     }
 
     /** Adds a booking to the ledger, and returns the hold or one-step purchase that asks for it. */
@@ -83,7 +85,8 @@ final class BookingPlanner {
             DepartureLayout layout = catalog.getLayout(departure);
             SeatPlan plan = layout.seatPlan();
             long emptyLine = layout.drawLine(random);
-            int position = random.nextInt(plan.getSeatCount());
+            int position = RankedDraws.selectIndex(
+                    source == Source.RANKED ? rankedDraws.getFraction() : random.nextInt(), plan.getSeatCount());
             classIndex = plan.findClassIndex(position);
             line = isHot
                     ? occupancy.findFreeSeats(layout, emptyLine, position, partySize, 0, HOT_TRAIN_SCAN_COUNT)
@@ -111,9 +114,17 @@ final class BookingPlanner {
     private int drawDeparture(Source source, long nowNanos) {
         return switch (source) {
             case UNIFORM -> random.nextInt(catalog.getDepartureCount());
-            case RANKED -> catalog.drawRankedDeparture(random, nowNanos);
+            case RANKED -> rankedDraws.drawDeparture(nowNanos);
             case HOT_TRAIN -> catalog.drawHotDeparture(random);
         };
+    }
+
+    private long loadDraw(int drawnDeparture, int fraction) {
+        DepartureLayout layout = catalog.getLayout(drawnDeparture);
+        return occupancy.loadSeat(
+                        layout,
+                        RankedDraws.selectIndex(fraction, layout.seatPlan().getSeatCount()))
+                + occupancy.getUnassignedSeatCount(drawnDeparture);
     }
 
     private boolean isInBooking(int slot, int lineCount) {

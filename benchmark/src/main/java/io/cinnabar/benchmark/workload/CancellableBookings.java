@@ -1,7 +1,6 @@
 package io.cinnabar.benchmark.workload;
 
 import java.util.Arrays;
-import java.util.SplittableRandom;
 
 /** The ledger slots of one seller's purchased bookings, by home departure. Not thread-safe. */
 final class CancellableBookings {
@@ -26,14 +25,25 @@ final class CancellableBookings {
         slotsByDeparture[departure][index] = slot;
     }
 
-    /** Removes and returns a uniformly random booking of the departure, or {@link #NO_SLOT} if it has none. */
-    int removeRandomSlot(int departure, SplittableRandom random) {
+    /** Returns the booking that {@link #removeSlot} would. */
+    int peekSlot(int departure, int fraction) {
+        int count = slotCounts[departure];
+        return count == 0 ? NO_SLOT : slotsByDeparture[departure][RankedDraws.selectIndex(fraction, count)];
+    }
+
+    /** Loads the end of the departure's list, and returns a value that depends on it. */
+    int loadLastSlot(int departure) {
+        return peekSlot(departure, -1);
+    }
+
+    /** Removes and returns the departure's booking at {@code fraction}, or {@link #NO_SLOT} if it has none. */
+    int removeSlot(int departure, int fraction) {
         int count = slotCounts[departure];
         if (count == 0) {
             return NO_SLOT;
         }
         int[] slots = slotsByDeparture[departure];
-        int index = random.nextInt(count);
+        int index = RankedDraws.selectIndex(fraction, count);
         int slot = slots[index];
         slots[index] = slots[count - 1];
         slotCounts[departure] = count - 1;

@@ -96,6 +96,10 @@ final class DepartureCatalog {
         return hotShare;
     }
 
+    boolean hasMovingHotSet() {
+        return hotSetPeriodNanos != 0;
+    }
+
     boolean isHot(int departure) {
         return departure < hotCount;
     }

@@ -25,6 +25,11 @@ final class Occupancy {
         unassignedSeatCounts = new AtomicIntegerArray(catalog.getDepartureCount());
     }
 
+    /** Loads the seat at {@code position} and what a command on it needs, and returns a value that depends on those. */
+    long loadSeat(DepartureLayout layout, int position) {
+        return sectionMasks[layout.seatOffset() + position] + layout.id().getSegmentKey();
+    }
+
     void toggleSeats(DepartureLayout layout, long line, int partySize) {
         int sectionMask = PackedLine.getSectionMask(line);
         for (int index = 0; index < partySize; index++) {

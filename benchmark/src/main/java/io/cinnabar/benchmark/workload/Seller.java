@@ -39,6 +39,7 @@ public final class Seller {
     private final SplittableRandom random;
     private final BookingPlanner planner;
     private final CancellableBookings cancellableBookings;
+    private final RankedDraws cancellationDraws;
     private final ArrayDeque<PlannedCommand> followUps = new ArrayDeque<>();
     private final IntArrayQueue expiringSlots = new IntArrayQueue();
     private final LongArrayQueue expiryNanos = new LongArrayQueue();
@@ -56,6 +57,7 @@ public final class Seller {
         this.random = random;
         this.planner = new BookingPlanner(workload, sellerIndex, random);
         this.cancellableBookings = new CancellableBookings(catalog.getDepartureCount());
+        this.cancellationDraws = new RankedDraws(catalog, random, this::loadCancellation);
         this.commandCountsByDeparture = new int[catalog.getDepartureCount()];
     }
 
@@ -79,6 +81,14 @@ public final class Seller {
         commandCount++;
         hotCommandCount += catalog.isHot(home) ? 1 : 0;
         return planned;
+    }
+
+    /** Loads the memory that the command's outcome will change, and returns a value that depends on it. */
+    public long loadBooking(PlannedCommand planned) {
+        int home = ledger.getDeparture(planned.slot(), 0);
+        DepartureLayout layout = catalog.getLayout(home);
+        int position = layout.seatPlan().getPosition(PackedLine.getSeatCode(ledger.getLine(planned.slot(), 0), 0));
+        return workload.getOccupancy().loadSeat(layout, position) + cancellableBookings.loadLastSlot(home);
     }
 
     /** Applies a command's result, and returns what it counts as. */
@@ -148,8 +158,9 @@ public final class Seller {
         }
         boolean isHot = dueHotCancellationCount > 0;
         for (int drawCount = 0; drawCount < MAX_CANCELLATION_DRAW_COUNT; drawCount++) {
-            int departure = isHot ? catalog.drawHotDeparture(random) : catalog.drawRankedDeparture(random, nowNanos);
-            int slot = cancellableBookings.removeRandomSlot(departure, random);
+            int departure = isHot ? catalog.drawHotDeparture(random) : cancellationDraws.drawDeparture(nowNanos);
+            int slot = cancellableBookings.removeSlot(
+                    departure, isHot ? random.nextInt() : cancellationDraws.getFraction());
             if (slot != CancellableBookings.NO_SLOT) {
                 addDueCancellations(departure, -1);
                 ledger.setState(slot, State.UNCERTAIN);
@@ -162,6 +173,17 @@ public final class Seller {
             }
         }
         return null;
+    }
+
+    private long loadCancellation(int departure, int fraction) {
+        int slot = cancellableBookings.peekSlot(departure, fraction);
+        return slot == CancellableBookings.NO_SLOT
+                ? 0
+                : ledger.getHeader(slot)
+                        + ledger.getLine(slot, 0)
+                        + cancellableBookings.loadLastSlot(departure)
+                        + commandCountsByDeparture[departure]
+                        + catalog.getLayout(departure).id().getSegmentKey();
     }
 
     private void applyReceipt(PlannedCommand planned, Receipt receipt, long nowNanos) {
