@@ -25,6 +25,7 @@
     <module>client</module>
     <module>transport</module>
     <module>replica</module>
+    <module>feed</module>
     <module>backup</module>
     <module>migration</module>
     <module>api</module>

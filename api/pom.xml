@@ -16,6 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>io.cinnabar</groupId>
+      <artifactId>cinnabar-feed</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cinnabar</groupId>
       <artifactId>cinnabar-replica</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -158,10 +158,7 @@ final class BackupSource implements AutoCloseable {
         long position = point.position();
         if (entry.type() == EntryType.COMMANDS) {
             SynchronousEngine target = prepareEngine(CommandBatch.getFormatVersion(payload));
-            CommandBatch.forEachCommand(payload, (array, offset) -> {
-                buffer.truncate(0);
-                target.executeCommand(array, offset, entry.logTime(), buffer);
-            });
+            target.executeBatch(payload, entry.logTime(), (_, _, _) -> {});
             position = target.getPosition();
         } else if (entry.type() == EntryType.SWEEP) {
             prepareEngine(SweepEntry.getFormatVersion(payload))

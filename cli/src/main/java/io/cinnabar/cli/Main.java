@@ -9,6 +9,8 @@ import io.cinnabar.cli.cluster.CheckpointCommand;
 import io.cinnabar.cli.cluster.StatusCommand;
 import io.cinnabar.cli.cluster.TransferLeaderCommand;
 import io.cinnabar.cli.cluster.UpgradeCommand;
+import io.cinnabar.cli.feed.EventsCommand;
+import io.cinnabar.cli.feed.ExportCommand;
 import io.cinnabar.cli.inventory.ListDeparturesCommand;
 import io.cinnabar.cli.inventory.ManifestCommand;
 import io.cinnabar.cli.inventory.OperateCommand;
@@ -127,6 +129,8 @@ public final class Main {
         subcommands.put("departure", () -> new ReadCommands.ShowDeparture());
         subcommands.put("departures", () -> new ListDeparturesCommand());
         subcommands.put("manifest", () -> new ManifestCommand());
+        subcommands.put("events", () -> new EventsCommand());
+        subcommands.put("export", () -> new ExportCommand());
         subcommands.put("open-sales", () -> new OperateCommand.OpenSales());
         subcommands.put("close-sales", () -> new OperateCommand.CloseSales());
         subcommands.put("delay", () -> new OperateCommand.Delay());

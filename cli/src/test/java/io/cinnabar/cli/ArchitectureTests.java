@@ -27,6 +27,7 @@ class ArchitectureTests {
             "server",
             "api",
             "backup",
+            "feed",
             "replica",
             "transport",
             "client",
@@ -56,7 +57,7 @@ class ArchitectureTests {
     void replicationKnowsNothingOfTrains() {
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages("replica", "recovery", "engine", "consensus", "storage"))
+                .resideInAnyPackage(toPackages("feed", "replica", "recovery", "engine", "consensus", "storage"))
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(toPackages("inventory", "protocol.inventory"))
@@ -102,7 +103,7 @@ class ArchitectureTests {
     void simulatedCodeUsesNoClockThreadOrSocket() {
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages("replica", "inventory", "recovery", "engine", "consensus"))
+                .resideInAnyPackage(toPackages("feed", "replica", "inventory", "recovery", "engine", "consensus"))
                 .should()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

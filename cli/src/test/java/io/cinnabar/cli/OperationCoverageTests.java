@@ -56,9 +56,7 @@ class OperationCoverageTests {
     }
 
     @ParameterizedTest
-    @EnumSource(
-            mode = EnumSource.Mode.EXCLUDE,
-            names = {"GET_STORED_DEFINITION", "SCAN_BOOKINGS"})
+    @EnumSource
     void operationHasASubcommandAndARoute(Opcode opcode) throws IOException {
         Exposure exposure = getExposure(opcode);
 

@@ -25,5 +25,9 @@ public enum PeerMessageType {
     /** The sender's usable disk space, for {@code DiskAdmission}. */
     DISK_SPACE,
     /** A {@code SiteReport}. */
-    SITE_REPORT
+    SITE_REPORT,
+    /** Asks for events of the change feed. */
+    EVENT_REQUEST,
+    /** Answers {@link #EVENT_REQUEST}, on a bulk lane. */
+    EVENT_RESPONSE
 }

@@ -64,6 +64,16 @@ public final class CommandBatch {
         }
     }
 
+    /** Returns who sent the commands of a valid payload, packed or not. */
+    static CallerRuns decodeCallers(byte[] payload) {
+        byte[] batch = PayloadCodec.unpack(payload);
+        int offset = HEADER_BYTES;
+        for (int index = getCount(batch); index > 0; index--) {
+            offset += Envelope.getLength(batch, offset);
+        }
+        return CallerRuns.decode(batch, offset, getCount(batch));
+    }
+
     /** Checks the layout and each envelope's header, but not the bodies; throws {@link MalformedMessageException}. */
     public static void validate(byte[] payload) {
         validateHeader(payload);
@@ -135,8 +145,10 @@ public final class CommandBatch {
 
         /** Returns the payload, and empties this builder. */
         public byte[] build(long origin, long sequence, int formatVersion) {
-            byte[] payload = writer.writeBytes(callerRuns.getArray(), 0, callerRuns.getLength())
-                    .toByteArray();
+            if (EngineRules.forVersion(formatVersion).recordsEvents()) {
+                writer.writeBytes(callerRuns.getArray(), 0, callerRuns.getLength());
+            }
+            byte[] payload = writer.toByteArray();
             Bytes.putLong(payload, 0, origin);
             Bytes.putLong(payload, SEQUENCE_OFFSET, sequence);
             Bytes.putInt(payload, COUNT_OFFSET, FormatVersion.pack(formatVersion, count));

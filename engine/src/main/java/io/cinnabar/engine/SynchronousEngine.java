@@ -3,7 +3,9 @@ package io.cinnabar.engine;
 import io.cinnabar.engine.details.DetailsAccess;
 import io.cinnabar.engine.details.DetailsStore;
 import io.cinnabar.engine.details.MemoryDetailsStore;
+import io.cinnabar.engine.event.CallerRuns;
 import io.cinnabar.engine.event.EventAccess;
+import io.cinnabar.engine.event.EventRecorder;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.RequestExecutor;
@@ -17,6 +19,7 @@ import io.cinnabar.storage.LogPoint;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a state machine on the calling thread, one request at a time. Given the same commands and sweeps, it has the
@@ -24,6 +27,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * its snapshots are.
  */
 public final class SynchronousEngine implements AutoCloseable {
+    @FunctionalInterface
+    public interface ResultConsumer {
+        /** Receives a command's envelope, and its result, which is valid only during the call. */
+        void acceptResult(byte[] array, int offset, ByteWriter result);
+    }
+
     private final State state = new State();
     private final DetailsStore details;
     private final RequestExecutor executor;
@@ -35,6 +44,8 @@ public final class SynchronousEngine implements AutoCloseable {
     private final Queue<Long> snapshotPositions = new ConcurrentLinkedQueue<>();
 
     private int formatVersion = FormatVersion.CURRENT;
+    private @Nullable EventRecorder recorder;
+    private byte[] callerName = CallerRuns.NO_NAME;
     private long position;
     private long snapshotCount;
 
@@ -43,14 +54,11 @@ public final class SynchronousEngine implements AutoCloseable {
     }
 
     public SynchronousEngine(StateMachine stateMachine, DetailsStore details) {
-        this(stateMachine, details, EventAccess.NONE);
-    }
-
-    public SynchronousEngine(StateMachine stateMachine, DetailsStore details, EventAccess events) {
         this.details = details;
         this.stateMachine = stateMachine;
         this.scans = new SnapshotScans(() -> stateMachine, this::openSnapshot, scanTasks::add, scanTasks::add);
-        this.executor = new RequestExecutor(state, stateMachine, new DirectDetailsAccess(details), events);
+        this.executor =
+                new RequestExecutor(state, stateMachine, new DirectDetailsAccess(details), new RecordingEventAccess());
     }
 
     /** Returns the partitions, for a caller that loads or inspects them. */
@@ -75,6 +83,31 @@ public final class SynchronousEngine implements AutoCloseable {
     /** Sets the {@link FormatVersion} whose rules later commands and sweeps follow. It is the current one at first. */
     public void setFormatVersion(int newFormatVersion) {
         formatVersion = newFormatVersion;
+    }
+
+    /** Sets what receives later events. By default they are discarded. */
+    public void setEventRecorder(EventRecorder newRecorder) {
+        recorder = newRecorder;
+    }
+
+    /** Sets the caller of the following commands. */
+    public void setCallerName(byte[] name) {
+        callerName = name;
+    }
+
+    /** Executes the commands of a valid {@link CommandBatch}, packed or not, each with its caller. */
+    public void executeBatch(byte[] payload, long logTime, ResultConsumer consumer) {
+        byte[] batch = PayloadCodec.unpack(payload);
+        CallerRuns callers = CommandBatch.decodeCallers(batch);
+        long startPosition = position;
+        ByteWriter result = new ByteWriter();
+        CommandBatch.forEachCommand(batch, (array, offset) -> {
+            callerName = callers.getName((int) (position - startPosition));
+            result.truncate(0);
+            executeCommand(array, offset, logTime, result);
+            consumer.acceptResult(array, offset, result);
+        });
+        callerName = CallerRuns.NO_NAME;
     }
 
     /** Executes a valid command at the next position, and appends its result. */
@@ -164,6 +197,20 @@ public final class SynchronousEngine implements AutoCloseable {
     private void requireOpen() {
         if (state.isClosed()) {
             throw new IllegalStateException("the engine is closed");
+        }
+    }
+
+    private final class RecordingEventAccess implements EventAccess {
+        @Override
+        public byte[] getCallerName() {
+            return callerName;
+        }
+
+        @Override
+        public void addEvent(long key, ByteWriter content) {
+            if (recorder != null) {
+                recorder.addEvent(callerName, key, content);
+            }
         }
     }
 

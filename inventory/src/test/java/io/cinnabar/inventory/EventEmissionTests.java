@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,7 +41,7 @@ class EventEmissionTests {
     private static final int SELLER_COUNT = 40;
 
     private final EventRecorder recorder = new EventRecorder();
-    private final InventoryHarness inventory = new InventoryHarness(recorder);
+    private final InventoryHarness inventory = new InventoryHarness();
     private final BookingProjection projection = new BookingProjection(false);
     private final Set<EventType> emittedTypes = EnumSet.noneOf(EventType.class);
 
@@ -48,6 +49,11 @@ class EventEmissionTests {
     private final Map<Long, DefinitionKey> definitionsInUse = new HashMap<>();
 
     private final Map<List<Object>, String> sellersByDepartureAndId = new HashMap<>();
+
+    @BeforeEach
+    void recordEvents() {
+        inventory.engine.setEventRecorder(recorder);
+    }
 
     @AfterEach
     void closeInventory() {
@@ -63,7 +69,7 @@ class EventEmissionTests {
             inventory.now += 7;
             String tokenName = random.nextInt(8) == 0 ? "" : "shop-" + random.nextInt(SELLER_COUNT);
             recorder.beginEntry(inventory.now);
-            recorder.setCallerName(tokenName.getBytes(US_ASCII));
+            inventory.engine.setCallerName(tokenName.getBytes(US_ASCII));
             Result<?> result = inventory.execute(traffic.createCommand(inventory.now));
             traffic.recordResult(result);
             traffic.recordResult(inventory.execute(traffic.createQuery()));
@@ -87,7 +93,7 @@ class EventEmissionTests {
         inventory.engine.setFormatVersion(FormatVersion.V6);
         RandomTraffic traffic = new RandomTraffic(1);
         recorder.beginEntry(inventory.now);
-        recorder.setCallerName("shop".getBytes(US_ASCII));
+        inventory.engine.setCallerName("shop".getBytes(US_ASCII));
         for (int step = 0; step < 500; step++) {
             traffic.recordResult(inventory.execute(traffic.createCommand(inventory.now)));
         }

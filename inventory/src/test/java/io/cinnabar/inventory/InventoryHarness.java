@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.SynchronousEngine;
-import io.cinnabar.engine.details.MemoryDetailsStore;
-import io.cinnabar.engine.event.EventAccess;
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.State;
@@ -29,18 +27,10 @@ final class InventoryHarness implements AutoCloseable {
     static final long START_TIME = 1_800_000_000_000L;
     static final long DEADLINE_MILLIS = 1000;
 
-    final SynchronousEngine engine;
+    final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
     private final StateMachine validator = InventoryStateMachine.create();
     long now = START_TIME;
     private long requestCount;
-
-    InventoryHarness() {
-        this(EventAccess.NONE);
-    }
-
-    InventoryHarness(EventAccess events) {
-        engine = new SynchronousEngine(InventoryStateMachine.create(), new MemoryDetailsStore(), events);
-    }
 
     <R> R execute(Operation<R> operation) {
         return decode(operation, executeEncoded(encode(operation), operation.isCommand()));

@@ -7,6 +7,7 @@ import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.cluster.Site;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.feed.FeedSettings;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.replica.maintenance.MaintenanceSettings;
@@ -71,6 +72,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 Map.of(),
                 SETTINGS,
                 ServerConfiguration.DERIVED_FROM_MACHINE,
+                FeedSettings.DEFAULT,
                 RollbackSettings.DEFAULT,
                 Site.NONE);
         servers.put(replicaId, new Server(configuration, stateMachines));

@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * register before the transport starts, and listeners run in the order of their registration.
  */
 public final class PeerMessageRouter implements PeerListener {
+    /** Starts a bulk message whose further bytes are those of a control message. Any other is for recovery. */
+    public static final byte ROUTED_BULK_MARKER = -1;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerMessageRouter.class);
     private static final PeerMessageType[] TYPES = PeerMessageType.values();
 
@@ -86,7 +89,19 @@ public final class PeerMessageRouter implements PeerListener {
 
     @Override
     public void onControlMessage(int peerId, byte[] message) {
-        ByteReader reader = new ByteReader(message);
+        routeMessage(peerId, new ByteReader(message));
+    }
+
+    @Override
+    public void onBulkMessage(int peerId, byte[] message) {
+        if (message.length > 0 && message[0] == ROUTED_BULK_MARKER) {
+            routeMessage(peerId, new ByteReader(message, 1, message.length - 1));
+        } else {
+            bulkReceiver.accept(peerId, message);
+        }
+    }
+
+    private void routeMessage(int peerId, ByteReader reader) {
         try {
             PeerMessageType type = reader.readEnum(TYPES);
             Receiver receiver = receiversByType.get(type);
@@ -97,10 +112,5 @@ public final class PeerMessageRouter implements PeerListener {
         } catch (MalformedMessageException e) {
             LOGGER.warn("dropped a malformed message from peerId={}: {}", peerId, e.getMessage());
         }
-    }
-
-    @Override
-    public void onBulkMessage(int peerId, byte[] message) {
-        bulkReceiver.accept(peerId, message);
     }
 }

@@ -137,21 +137,23 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 environment, topology, settings.recovery(), storage, raft, applier, proposals, core, observer);
         recovery = recoveryDriver.getRecovery();
         repairCount = storage.hasDamagedFile() && !storage.isStaleAndEmpty(environment.getReplicaCount()) ? 1 : 0;
-        registry = new ReplicaRegistry(core);
+        registry = new ReplicaRegistry(core, state, this::getCondition, maintenance::isDiskSpaceLow);
     }
 
     /**
      * Takes ownership of {@code storage}. The caller then calls {@link #tick} and connects the peers.
      *
-     * @param observer may register further components
+     * @param components registers further components, before the replica handles its first input
      */
     public static Replica start(
             ReplicaEnvironment environment,
             ReplicaSettings settings,
             ReplicaStorage storage,
-            ReplicaObserver observer) {
+            ReplicaObserver observer,
+            Consumer<ReplicaRegistry> components) {
         Replica replica = new Replica(environment, settings, storage, observer);
         replica.registerComponents();
+        components.accept(replica.registry);
         replica.maintenance.getDiskMonitor().measureInitialSpace();
         replica.state.preloadCheckpoint();
         replica.core.execute(() -> {
@@ -183,7 +185,9 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
     @Override
     public void submit(RequestBatch batch) {
-        requests.submit(batch);
+        if (!registry.tryHandleReads(batch)) {
+            requests.submit(batch);
+        }
     }
 
     @Override
@@ -332,7 +336,6 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 ? "Some details are damaged or unreadable, and no peer has supplied them yet."
                 : null);
         registry.addStatusWarning(health::findClockWarning);
-        observer.registerComponents(registry);
     }
 
     private void finalizeUpgrade(int version) {
@@ -385,6 +388,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         if (isLeader && recovery.isLogOverLimit()) {
             leadership.transferLeadership(Raft.NO_REPLICA);
         }
+        registry.publishTick(nowNanos);
         health.tick(nowNanos, state.getEngine());
         if (environment.site().isNamed()) {
             sites.tick(nowNanos, recovery.getStage(), isFitToLead());
@@ -535,7 +539,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 state.getDigestMonitor().getLocalDigests(),
                 recovery.getStatus(),
                 health.getHealth(
-                        condition.isComplete(),
+                        registry.isComplete(),
                         registry.listStatusWarnings(),
                         environment.version().getRange(),
                         getSiteName()));

@@ -32,7 +32,4 @@ public interface ReplicaObserver {
 
     /** Reports that every log and checkpoint file from before the start of a purge is deleted. */
     default void onFilesPurged() {}
-
-    /** Subscribes further components, before the replica handles its first input. */
-    default void registerComponents(ReplicaRegistry registry) {}
 }

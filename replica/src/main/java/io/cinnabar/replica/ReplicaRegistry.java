@@ -1,15 +1,24 @@
 package io.cinnabar.replica;
 
+import io.cinnabar.engine.event.EventStore;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.replica.request.RequestBatch;
+import io.cinnabar.replica.state.StateHolder;
+import io.cinnabar.replica.status.ReplicaCondition;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +26,14 @@ import org.jspecify.annotations.Nullable;
  * when the replica starts. Listeners run on the core thread, in the order of their registration.
  */
 public final class ReplicaRegistry {
+    private final Executor core;
+    private final StateHolder state;
+    private final Supplier<ReplicaCondition> conditions;
+    private final BooleanSupplier lowSpaceCheck;
     private final PeerMessageRouter peerRouter;
+    private final Map<Long, Consumer<RequestBatch>> readHandlersByKey = new HashMap<>();
+    private final List<LongConsumer> tickListeners = new ArrayList<>();
+    private final List<BooleanSupplier> completenessChecks = new ArrayList<>();
     private final List<Consumer<LogEntry>> entryListeners = new ArrayList<>();
     private final Map<AdminRequest.Action, IntConsumer> handlersByAction = new EnumMap<>(AdminRequest.Action.class);
     private final List<WarningSource> warningSources = new ArrayList<>();
@@ -28,8 +44,48 @@ public final class ReplicaRegistry {
         String findWarning();
     }
 
-    ReplicaRegistry(Executor core) {
+    ReplicaRegistry(
+            Executor core, StateHolder state, Supplier<ReplicaCondition> conditions, BooleanSupplier lowSpaceCheck) {
+        this.core = core;
+        this.state = state;
+        this.conditions = conditions;
+        this.lowSpaceCheck = lowSpaceCheck;
         peerRouter = new PeerMessageRouter(core);
+    }
+
+    /** Returns the executor after whose tasks the replica dispatches entries and sends messages. */
+    public Executor getCoreExecutor() {
+        return core;
+    }
+
+    /** Returns {@link ReplicaCondition#isComplete}, which ignores the components. */
+    public boolean isStateComplete() {
+        return conditions.get().isComplete();
+    }
+
+    /** Returns whether what can be fetched again, or has expired early, must give up its space. */
+    public boolean isDiskSpaceLow() {
+        return lowSpaceCheck.getAsBoolean();
+    }
+
+    /** Passes the events of every engine to {@code store}. */
+    public void setEventStore(EventStore store) {
+        state.setEventStore(store);
+    }
+
+    /** Passes each batch of reads that starts with {@code segmentKey} to {@code handler}, on the submitting thread. */
+    public void registerReadHandler(long segmentKey, Consumer<RequestBatch> handler) {
+        readHandlersByKey.put(segmentKey, handler);
+    }
+
+    /** Passes the monotonic time to {@code listener} every few milliseconds. */
+    public void addTickListener(LongConsumer listener) {
+        tickListeners.add(listener);
+    }
+
+    /** Makes the status report a complete copy only while {@code check} holds. */
+    public void addCompletenessCheck(BooleanSupplier check) {
+        completenessChecks.add(check);
     }
 
     public PeerMessageRouter getPeerRouter() {
@@ -51,6 +107,25 @@ public final class ReplicaRegistry {
     /** Adds a section to the status, which the command line, the HTTP API and the dashboard show after "Replica N: ". */
     public void addStatusWarning(WarningSource source) {
         warningSources.add(source);
+    }
+
+    /** Returns whether a handler has taken {@code batch}. Thread-safe. */
+    boolean tryHandleReads(RequestBatch batch) {
+        Consumer<RequestBatch> handler = batch.isCommand() || batch.count() == 0
+                ? null
+                : readHandlersByKey.get(Envelope.getSegmentKey(batch.envelopes(), 0, 0));
+        if (handler != null) {
+            handler.accept(batch);
+        }
+        return handler != null;
+    }
+
+    boolean isComplete() {
+        return isStateComplete() && completenessChecks.stream().allMatch(BooleanSupplier::getAsBoolean);
+    }
+
+    void publishTick(long nowNanos) {
+        tickListeners.forEach(listener -> listener.accept(nowNanos));
     }
 
     List<String> listStatusWarnings() {

@@ -11,6 +11,7 @@ import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.feed.ChangeFeed;
 import io.cinnabar.replica.Replica;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.maintenance.MemoryLimit;
@@ -75,6 +76,7 @@ public final class Server implements AutoCloseable {
     private final MemberTable members;
     private final DataDirectory dataDirectory;
     private final Runnable stopPeerTransport;
+    private final ChangeFeed feed;
     private final Replica replica;
     private final ReplicaMonitor monitor;
 
@@ -161,12 +163,15 @@ public final class Server implements AutoCloseable {
                     runtime.getUptime() - startUptimeMillis,
                     incarnation.join(),
                     storage.directory().getClusterVersion());
+            feed = new ChangeFeed(environment, configuration.feed());
             replica = Replica.start(
                     environment,
                     configuration.settings(),
                     storage,
-                    new BackupLinkPurger(configuration.dataDirectory(), background));
+                    new BackupLinkPurger(configuration.dataDirectory(), background),
+                    feed::register);
             closeActions.remove(closeStorage);
+            closeActions.addLast(feed::close);
             closeActions.addLast(replica::close);
             threads.startTimer(replica::tick, replica::isIdle);
             reclaimer.pauseWhile(replica::isYieldingToPeer);
@@ -319,6 +324,7 @@ public final class Server implements AutoCloseable {
                 security,
                 monitor,
                 ProcessOutput::getDroppedCount,
+                feed,
                 settings);
         closeActions.addFirst(api::close);
         httpApi = api;

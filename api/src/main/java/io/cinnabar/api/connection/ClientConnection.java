@@ -44,7 +44,7 @@ final class ClientConnection extends FramedConnection {
     private static final int MIN_LOAD_CHANGE = 4;
 
     /** The outcome of the handshake, and the authenticator that gave it. */
-    private record Session(String token, Role role, Authenticator authenticator) {}
+    private record Session(String token, String tokenName, Role role, Authenticator authenticator) {}
 
     private final ClientListener.Context context;
     private final ConnectionSupervisor supervisor;
@@ -102,10 +102,10 @@ final class ClientConnection extends FramedConnection {
             acceptsLoad = (frameId & ClientHello.ACCEPTS_LOAD) != 0;
             return;
         }
-        Role role = refreshSession(current).role();
+        Session refreshed = refreshSession(current);
         switch (type) {
-            case COMMANDS, READS -> handleRequests(frameId, type == FrameType.COMMANDS, payload, role);
-            case ADMIN -> handleAdminRequest(frameId, payload, role);
+            case COMMANDS, READS -> handleRequests(frameId, type == FrameType.COMMANDS, payload, refreshed);
+            case ADMIN -> handleAdminRequest(frameId, payload, refreshed.role());
             case PING -> supervisor.answerPing(this);
             default -> throw createUnexpectedFrameError(type);
         }
@@ -214,24 +214,25 @@ final class ClientConnection extends FramedConnection {
             throw new ConnectionException(
                     Code.UNAUTHENTICATED, token.isEmpty() ? "a token is required" : "the token is unknown or revoked");
         }
-        return new Session(token, role, authenticator);
+        return new Session(token, authenticator.getTokenName(token), role, authenticator);
     }
 
-    private void handleRequests(int frameId, boolean isCommand, byte[] envelopes, Role role) {
+    private void handleRequests(int frameId, boolean isCommand, byte[] envelopes, Session sender) {
         long nowNanos = System.nanoTime();
         supervisor.getActiveClientMeter().recordRequest(lastRequestNanos, nowNanos);
         lastRequestNanos = nowNanos;
         int count = RequestValidator.countEnvelopes(envelopes, isCommand);
-        List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelopes, isCommand, role);
+        List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelopes, isCommand, sender.role());
         if (invalidRequests.isEmpty()) {
             Response response = beginResponse(frameId, isCommand, count, envelopes.length);
-            context.handler().submit(new RequestBatch(isCommand, envelopes, count, response));
+            context.handler().submit(new RequestBatch(isCommand, envelopes, count, sender.tokenName(), response));
         } else if (RepeatedCommandLookup.isNeeded(invalidRequests)) {
             Response response = beginResponse(frameId, true, count, envelopes.length);
             context.handler()
                     .submit(RepeatedCommandLookup.createBatch(envelopes, invalidRequests, response, refused -> {
                         if (refused.isEmpty()) {
-                            context.handler().submit(new RequestBatch(true, envelopes, count, response));
+                            context.handler()
+                                    .submit(new RequestBatch(true, envelopes, count, sender.tokenName(), response));
                         } else {
                             response.post(
                                     FrameType.INVALID, new ByteWriter().writeList(refused, InvalidRequest::encode));

@@ -4,6 +4,7 @@ import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.InvalidRequest;
 import io.cinnabar.protocol.wire.Role;
@@ -82,6 +83,10 @@ public final class RequestValidator {
             byte[] envelopes, int offset, int index, boolean isCommand, Role role) {
         try {
             Envelope.validate(envelopes, offset, envelopes.length, isCommand);
+            if (!isCommand && EventRead.isEventRead(envelopes, offset)) {
+                EventRead.decodeEnvelope(envelopes, offset);
+                return null;
+            }
             stateMachine.validate(envelopes, offset, isCommand);
         } catch (RuntimeException malformed) {
             // Whatever the exception's type, a request that validation cannot handle must not reach the log.

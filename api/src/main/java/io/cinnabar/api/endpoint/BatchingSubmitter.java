@@ -12,6 +12,7 @@ import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.InvalidRequest;
 import io.cinnabar.protocol.wire.Role;
@@ -21,7 +22,9 @@ import io.cinnabar.replica.request.RequestHandler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +48,7 @@ final class BatchingSubmitter {
     private record Call<R>(
             Operation<R> operation,
             CompletableFuture<R> future,
+            String tokenName,
             @Nullable String memoryRefusal) {
         void complete(ByteReader result) {
             R value;
@@ -73,7 +77,7 @@ final class BatchingSubmitter {
     private final ResultQueue resultQueue;
     private final ByteWriter encoder = new ByteWriter();
     private final RefusalTimer refusals = new RefusalTimer(System::nanoTime);
-    private Batch commands = new Batch(true);
+    private final Map<String, Batch> commandsByTokenName = new LinkedHashMap<>();
     private Batch reads = new Batch(false);
 
     /** A batch is answered whole, and details may still be in transit, so no other read shares a batch with these. */
@@ -88,17 +92,22 @@ final class BatchingSubmitter {
         this.resultQueue = new ResultQueue(eventLoop);
     }
 
-    /** The future fails with {@link ProblemException}. The caller has checked the role against the route. */
+    /** Is {@link #submit(Operation, UUID, String)} without a token. */
     <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
+        return submit(operation, requestId, "");
+    }
+
+    /** The future fails with {@link ProblemException}. The caller has checked the role against the route. */
+    <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId, String tokenName) {
         if (!operation.isCommand()) {
-            return submitAttempt(operation, NO_REQUEST_ID, 0);
+            return submitAttempt(operation, NO_REQUEST_ID, 0, "");
         }
         long deadline = handler.getLogTime() + DEADLINE_MILLIS;
         // A replica that returns from a pause or a partition learns the log time only while the first attempt runs.
-        return submitCommand(operation, requestId, deadline)
+        return submitCommand(operation, requestId, deadline, tokenName)
                 .exceptionallyCompose(failure -> ProblemException.hasType(failure, ProblemType.DEADLINE_EXCEEDED)
                                 && handler.getLogTime() > deadline
-                        ? submitCommand(operation, requestId, handler.getLogTime() + DEADLINE_MILLIS)
+                        ? submitCommand(operation, requestId, handler.getLogTime() + DEADLINE_MILLIS, tokenName)
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -108,7 +117,7 @@ final class BatchingSubmitter {
         batch.isIndivisible = true;
         List<CompletableFuture<R>> futures = new ArrayList<>();
         for (Operation<R> operation : operations) {
-            Call<R> call = new Call<>(operation, new CompletableFuture<>(), null);
+            Call<R> call = new Call<>(operation, new CompletableFuture<>(), "", null);
             batch.add(call, encodeEnvelope(operation, NO_REQUEST_ID, 0));
             futures.add(call.future());
         }
@@ -123,14 +132,16 @@ final class BatchingSubmitter {
         return encoder.toByteArray();
     }
 
-    private <R> CompletableFuture<R> submitCommand(Operation<R> command, @Nullable UUID requestId, long deadline) {
+    private <R> CompletableFuture<R> submitCommand(
+            Operation<R> command, @Nullable UUID requestId, long deadline, String tokenName) {
         return requestId == null
-                ? submitAttempt(command, UUID.randomUUID(), deadline)
-                : submitAttempt(command, requestId, Deadlines.pack(deadline, KEYED_RETENTION_MILLIS));
+                ? submitAttempt(command, UUID.randomUUID(), deadline, tokenName)
+                : submitAttempt(command, requestId, Deadlines.pack(deadline, KEYED_RETENTION_MILLIS), tokenName);
     }
 
-    private <R> CompletableFuture<R> submitAttempt(Operation<R> operation, UUID requestId, long deadlineField) {
-        Call<R> call = new Call<>(operation, new CompletableFuture<>(), null);
+    private <R> CompletableFuture<R> submitAttempt(
+            Operation<R> operation, UUID requestId, long deadlineField, String tokenName) {
+        Call<R> call = new Call<>(operation, new CompletableFuture<>(), tokenName, null);
         enqueue(call, requestId, deadlineField);
         return call.future();
     }
@@ -154,18 +165,19 @@ final class BatchingSubmitter {
                                     : new ProblemException(ProblemType.from(invalid.refusal())));
             return;
         }
-        if (isCommand && validator.lacksDiskSpace(envelope)) {
-            // Alone, so that the cancellations of other callers are not refused with it.
-            Batch batch = new Batch(true);
-            batch.add(new Call<>(call.operation(), call.future(), memoryRefusal), envelope);
+        Call<R> checkedCall = new Call<>(call.operation(), call.future(), call.tokenName(), memoryRefusal);
+        if (isCommand ? validator.lacksDiskSpace(envelope) : call.operation() instanceof EventRead) {
+            // Alone, so that the cancellations of other callers are not refused with it, nor their reads delayed.
+            Batch batch = new Batch(isCommand);
+            batch.add(checkedCall, envelope);
             batch.submit();
             return;
         }
         boolean readsDetails = !isCommand && validator.readsDetails(envelope);
-        if (selectBatch(isCommand, readsDetails).isFull()) {
+        if (selectBatch(call, readsDetails).isFull()) {
             flush();
         }
-        selectBatch(isCommand, readsDetails).add(new Call<>(call.operation(), call.future(), memoryRefusal), envelope);
+        selectBatch(call, readsDetails).add(checkedCall, envelope);
         if (!isFlushScheduled) {
             // Tasks run after the loop has read every ready socket.
             isFlushScheduled = true;
@@ -176,15 +188,16 @@ final class BatchingSubmitter {
         }
     }
 
-    private Batch selectBatch(boolean isCommand, boolean readsDetails) {
-        if (isCommand) {
-            return commands;
+    private Batch selectBatch(Call<?> call, boolean readsDetails) {
+        if (call.operation().isCommand()) {
+            return commandsByTokenName.computeIfAbsent(call.tokenName(), _ -> new Batch(true));
         }
         return readsDetails ? detailsReads : reads;
     }
 
     private void flush() {
-        commands = commands.submit();
+        commandsByTokenName.values().forEach(Batch::submit);
+        commandsByTokenName.clear();
         reads = reads.submit();
         detailsReads = detailsReads.submit();
     }
@@ -229,7 +242,11 @@ final class BatchingSubmitter {
                 return this;
             }
             handler.submit(new RequestBatch(
-                    isCommand, isIndivisible ? envelopes.toByteArray() : envelopes.finish(), calls.size(), this));
+                    isCommand,
+                    isIndivisible ? envelopes.toByteArray() : envelopes.finish(),
+                    calls.size(),
+                    calls.element().tokenName(),
+                    this));
             return new Batch(isCommand);
         }
 

@@ -15,6 +15,7 @@ import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.feed.ChangeFeed;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.replica.request.RequestHandler;
@@ -47,12 +48,13 @@ public final class HttpApi implements AutoCloseable {
             ServerSecurity security,
             ReplicaMonitor monitor,
             LongSupplier droppedLogEventCount,
+            ChangeFeed feed,
             HttpSettings settings)
             throws IOException {
         server = new HttpServer(listenAddress, security, settings);
         try {
             Supplier<BatchingSubmitter> submitters = createLoopSubmitters(monitor.getHandler(), server);
-            OperationSubmitter submitter = createSubmitter(submitters);
+            OperationSubmitter submitter = createSubmitter(submitters, "");
             // Two caches, so that reads neither evict the definitions of commands nor use up their memory.
             long cacheBytes = Runtime.getRuntime().maxMemory() / 16;
             DefinitionReadScheduler scheduler = createScheduler();
@@ -63,12 +65,22 @@ public final class HttpApi implements AutoCloseable {
             ReplicaMetrics metrics = new ReplicaMetrics(monitor, cluster.getReplicaCount());
             metrics.registerCounter(
                     "log_events_dropped_total", "Log events that standard error did not take.", droppedLogEventCount);
+            metrics.registerGauge("feed_bytes", "Size of the change feed's files.", () -> (double) feed.getDiskBytes());
+            metrics.registerGauge(
+                    "feed_oldest_time_seconds",
+                    "Log time at which the oldest file of the change feed starts.",
+                    () -> feed.getOldestLogTime() / 1000.0);
+            metrics.registerCounter(
+                    "feed_dropped_bytes_total",
+                    "Events that retention or a lack of space has dropped.",
+                    feed::getDroppedBytes);
             metrics.registerGauge("http_connections", "Open HTTP connections.", server::getConnectionCount);
             metrics.registerGauge(
                     "http_buffered_bytes", "Memory of large HTTP bodies.", () -> (double) server.getBufferedBytes());
             routes.addAll(new DepartureEndpoints(inventory, readInventory, keys).listRoutes());
             routes.add(new DepartureListEndpoint(new DepartureLister(submitter)).createRoute());
             routes.addAll(new BookingEndpoints(inventory, readInventory, keys).listRoutes());
+            routes.addAll(new FeedEndpoints(submitter, cacheBytes / 2).listRoutes());
             routes.addAll(new OperatorEndpoints(monitor, metrics, cluster.getReplicaCount()).listRoutes());
             routes.add(new ClusterEndpoint(cluster, replicaId, addresses, monitor, submitter).createRoute());
             routes.addAll(StaticFiles.loadRoutes());
@@ -121,11 +133,16 @@ public final class HttpApi implements AutoCloseable {
         return submitters::get;
     }
 
-    private static OperationSubmitter createSubmitter(Supplier<BatchingSubmitter> submitters) {
+    private static OperationSubmitter createSubmitter(Supplier<BatchingSubmitter> submitters, String tokenName) {
         return new OperationSubmitter() {
             @Override
             public <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
-                return submitters.get().submit(operation, requestId);
+                return submitters.get().submit(operation, requestId, tokenName);
+            }
+
+            @Override
+            public OperationSubmitter withTokenName(String name) {
+                return createSubmitter(submitters, name);
             }
 
             @Override

@@ -57,7 +57,7 @@ final class IdempotencyKeys {
             List<? extends Command.DepartureCommand> items,
             BiFunction<NamedInventory, @Nullable UUID, CompletableFuture<Response>> command) {
         return findKey(request) == null
-                ? command.apply(inventory, null)
+                ? command.apply(inventory.withTokenName(request.caller().tokenName()), null)
                 : runWithKey(request, inventory, List::of, items, command::apply);
     }
 
@@ -77,7 +77,8 @@ final class IdempotencyKeys {
         if (key == null) {
             throw new ProblemException(ProblemType.IDEMPOTENCY_KEY_MISSING);
         }
-        NamedInventory inventory = items.isEmpty() ? baseInventory : baseInventory.withEnclosingList(items);
+        NamedInventory inventory = (items.isEmpty() ? baseInventory : baseInventory.withEnclosingList(items))
+                .withTokenName(request.caller().tokenName());
         String token = request.caller().token();
         if (hasFormerTokens && token.isEmpty() && !key.isRandomUuid()) {
             throw new IllegalArgumentException(

@@ -1,6 +1,7 @@
 package io.cinnabar.api.http;
 
 import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.transport.security.Authenticator;
 import io.cinnabar.transport.security.ServerSecurity;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -67,14 +68,15 @@ final class AccessPolicy {
     }
 
     private Caller authenticate(String token) {
-        Role role = security.getAuthenticator().findRole(token);
+        Authenticator authenticator = security.getAuthenticator();
+        Role role = authenticator.findRole(token);
         if (role == null) {
             String detail = token.isEmpty() ? "send Authorization: Bearer TOKEN" : "the token is unknown or revoked";
             throw new ProblemException(
                     Problem.create(ProblemType.UNAUTHENTICATED, detail),
                     Map.of("www-authenticate", "Bearer realm=\"cinnabar\""));
         }
-        return new Caller(token, role);
+        return new Caller(token, authenticator.getTokenName(token), role);
     }
 
     private static String parseToken(HttpHeaders headers) {

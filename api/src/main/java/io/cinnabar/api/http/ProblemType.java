@@ -13,6 +13,8 @@ public enum ProblemType {
     PATH_NOT_FOUND(404, "no operation has this path"),
     METHOD_NOT_ALLOWED(405, "the path has no operation with this method"),
     REQUEST_IN_PROGRESS(409, "a request with this Idempotency-Key is in progress"),
+    CURSOR_EXPIRED(410, "the events after the cursor are no longer retained"),
+    CURSOR_OF_OTHER_HISTORY(410, "the cursor is of another cluster, or of events that were undone"),
     BODY_TOO_LARGE(413, "the body exceeds the operation's limit"),
     UNSUPPORTED_MEDIA_TYPE(415, "the Content-Type must be application/json"),
     IDEMPOTENCY_KEY_REUSED(422, "the Idempotency-Key belongs to a different request"),

@@ -72,6 +72,7 @@ public final class MeteredRequestHandler implements RequestHandler {
                 batch.isCommand(),
                 batch.envelopes(),
                 batch.count(),
+                batch.tokenName(),
                 new MeteredCallback(meters, batch.callback(), batch.count(), System.nanoTime())));
     }
 

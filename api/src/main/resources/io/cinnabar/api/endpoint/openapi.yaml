@@ -154,6 +154,33 @@ paths:
           description: One result per range, in order.
           content: {application/json: {schema: {$ref: '#/components/schemas/AvailabilityResults'}}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/events:
+    get:
+      operationId: readEvents
+      summary: Read the change feed
+      description: One event for each accepted change, expiry and retirement, in log order. Any replica serves any cursor. Without `after` and `since`, it starts at the oldest event.
+      security: [{token: [read]}]
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: 'The cursor of an event, a page or an export, or `latest`.'}
+        - {name: since, in: query, schema: {$ref: '#/components/schemas/Time'}, description: Starts at this log time instead.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: wait, in: query, schema: {type: string, pattern: '^[0-9]+(ms|s)$', default: 0s}, description: 'How long to wait if there is no event, up to 30s.'}
+      responses:
+        '200':
+          description: One page.
+          content: {application/json: {schema: {$ref: '#/components/schemas/EventPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/export:
+    get:
+      operationId: exportBookings
+      summary: Read every booking at one cursor
+      description: A booking has a row for each of its departures, with its lines there, and no details. The body is streamed; after a failure it is not valid JSON.
+      security: [{token: [read]}]
+      responses:
+        '200':
+          description: All live holds and purchased bookings.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Export'}}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/departures:
     get:
       operationId: listDepartures
@@ -724,6 +751,60 @@ components:
         retire_time: {$ref: '#/components/schemas/Time'}
         stops: {type: array, items: {$ref: '#/components/schemas/Stop'}}
         coaches: {type: array, items: {$ref: '#/components/schemas/Coach'}}
+    Export:
+      type: object
+      additionalProperties: false
+      required: [log_index, event_cursor, bookings]
+      properties:
+        log_index: {type: integer}
+        event_cursor: {type: string, description: The events after it are exactly those that the export lacks.}
+        bookings: {type: array, items: {$ref: '#/components/schemas/Booking'}}
+    EventPage:
+      type: object
+      additionalProperties: false
+      required: [events, next_cursor, is_current]
+      properties:
+        events: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        next_cursor: {type: string, description: The `after` of the next request. It advances even without events.}
+        is_current: {type: boolean, description: Whether the page reaches past every command that was acknowledged before the request.}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [cursor, time, type]
+      properties:
+        cursor: {type: string, description: Unique. Cursors sort as text in the order of their events.}
+        time: {$ref: '#/components/schemas/Time'}
+        type:
+          type: string
+          description: 'Later releases add types. Known: BOOKING_HELD, BOOKING_BOUGHT, BOOKING_PURCHASED, BOOKING_EXTENDED, BOOKING_RELEASED, BOOKING_CANCELLED, BOOKING_EXCHANGED, BOOKING_DETAILS_ERASED, BOOKING_EXPIRED, BOOKING_RETIRED, BOOKING_REMAPPED, DEPARTURE_CREATED, DEPARTURE_REPLACED, DEPARTURE_STATUS_CHANGED, DEPARTURE_DELAYED, DEPARTURE_SEATS_BLOCKED, DEPARTURE_SEATS_UNBLOCKED, DEPARTURE_RETIRED.'
+        token_name: {type: string, description: 'Absent without TLS, and if time caused the event.'}
+        booking: {$ref: '#/components/schemas/BookingChange'}
+        departure: {$ref: '#/components/schemas/DepartureChange'}
+    BookingChange:
+      description: BOOKING_EXPIRED, BOOKING_RETIRED and BOOKING_REMAPPED have only the lines on one departure, and keep the status and version.
+      type: object
+      additionalProperties: false
+      required: [id, reference, status, version, lines_before, lines_after]
+      properties:
+        id: {$ref: '#/components/schemas/BookingId'}
+        reference: {type: string}
+        status: {type: string, enum: [HELD, PURCHASED, RELEASED, CANCELLED]}
+        version: {$ref: '#/components/schemas/Version'}
+        expiry_time: {$ref: '#/components/schemas/Time'}
+        sale_time: {$ref: '#/components/schemas/SaleTime'}
+        seller: {$ref: '#/components/schemas/Seller'}
+        lines_before: {type: array, items: {$ref: '#/components/schemas/Line'}}
+        lines_after: {type: array, items: {$ref: '#/components/schemas/Line'}}
+    DepartureChange:
+      type: object
+      additionalProperties: false
+      required: [train, date, status, delay_minutes]
+      properties:
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        status: {type: string, description: As in `DepartureSummary`.}
+        delay_minutes: {type: integer}
+        seats: {type: array, items: {$ref: '#/components/schemas/Seat'}, description: Those that were blocked or unblocked.}
     DeparturePage:
       type: object
       additionalProperties: false
@@ -1123,6 +1204,10 @@ components:
           description: "409: the booking with this id has moved to other departures"
         - const: urn:cinnabar:problem:booking-ended
           description: "410: the booking with this id was cancelled, was released or has expired, or it left its departures too long ago to be traced"
+        - const: urn:cinnabar:problem:cursor-expired
+          description: "410: the events after the cursor are no longer retained"
+        - const: urn:cinnabar:problem:cursor-of-other-history
+          description: "410: the cursor is of another cluster, or of events that were undone"
         - const: urn:cinnabar:problem:hold-expired
           description: "410: the hold has expired"
         - const: urn:cinnabar:problem:body-too-large

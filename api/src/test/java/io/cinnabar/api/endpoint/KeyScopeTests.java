@@ -284,7 +284,7 @@ class KeyScopeTests implements OperationSubmitter {
                 List.of(),
                 Map.of(),
                 new DefaultHttpHeaders().add(Request.IDEMPOTENCY_KEY_HEADER, key),
-                new Caller(token, Role.ADMIN),
+                new Caller(token, "", Role.ADMIN),
                 new byte[0],
                 null,
                 Runnable::run);

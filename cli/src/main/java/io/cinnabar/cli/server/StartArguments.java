@@ -41,6 +41,8 @@ public final class StartArguments {
             "log-retention-bytes",
             "state-memory-bytes",
             "purge-interval-minutes",
+            "event-retention-hours",
+            "event-retention-bytes",
             "peer-proxy",
             "runtime-directory",
             "assume-rollback",
@@ -147,6 +149,8 @@ public final class StartArguments {
             case "log-retention-bytes" -> command.logRetentionBytes = Long.parseLong(value);
             case "state-memory-bytes" -> command.stateMemoryBytes = Long.parseLong(value);
             case "purge-interval-minutes" -> command.purgeIntervalMinutes = Long.parseLong(value);
+            case "event-retention-hours" -> command.eventRetentionHours = Integer.parseInt(value);
+            case "event-retention-bytes" -> command.eventRetentionBytes = Long.parseLong(value);
             case "runtime-directory" -> command.runtimeDirectory = Path.of(value);
             case "assume-rollback" -> {
                 requireUsual(value.equals("true") || value.equals("false"));

@@ -9,6 +9,7 @@ import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.cluster.Site;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.SchedulerKind;
+import io.cinnabar.feed.FeedSettings;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.replica.ReplicaSettings;
@@ -91,6 +92,12 @@ public final class StartCommand implements Callable<Integer> {
 
     @Option(names = "--purge-interval-minutes", description = "How often erased details are purged from the disk.")
     long purgeIntervalMinutes = TimeUnit.MILLISECONDS.toMinutes(MaintenanceSettings.DEFAULT.purgeMillis());
+
+    @Option(names = "--event-retention-hours", description = "How long the change feed keeps its events.")
+    int eventRetentionHours = (int) TimeUnit.MILLISECONDS.toHours(FeedSettings.DEFAULT.retentionMillis());
+
+    @Option(names = "--event-retention-bytes", description = "The size beyond which it drops the oldest events.")
+    long eventRetentionBytes = FeedSettings.DEFAULT.retentionBytes();
 
     @Option(
             names = "--peer-proxy",
@@ -219,6 +226,7 @@ public final class StartCommand implements Callable<Integer> {
                 ReplicaSettings.create(scheduler, workerCount, route, checkpointLogBytes, logRetentionBytes)
                         .withPurgeMillis(TimeUnit.MINUTES.toMillis(purgeIntervalMinutes)),
                 stateMemoryBytes,
+                FeedSettings.DEFAULT.withRetention(TimeUnit.HOURS.toMillis(eventRetentionHours), eventRetentionBytes),
                 new RollbackSettings(new RuntimeDirectory(runtimeDirectory), assumesRollback),
                 Site.create(
                         siteName.strip(),

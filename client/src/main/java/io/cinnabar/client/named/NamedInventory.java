@@ -63,6 +63,11 @@ public final class NamedInventory {
         return new NamedInventory(replacement, cache, listHash);
     }
 
+    /** Returns an inventory with {@link OperationSubmitter#withTokenName}. */
+    public NamedInventory withTokenName(String tokenName) {
+        return tokenName.isEmpty() ? this : withSubmitter(submitter.withTokenName(tokenName));
+    }
+
     /**
      * Returns an inventory for one request that consists of {@code items}. Each call of {@link #operate} binds its request
      * id to the whole list.

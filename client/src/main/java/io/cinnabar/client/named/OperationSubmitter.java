@@ -22,6 +22,11 @@ public interface OperationSubmitter {
         throw new UnsupportedOperationException(getClass().getName() + " does not implement submitTogether");
     }
 
+    /** Returns a submitter whose commands are those of a token. The default suits one whose connection has the token. */
+    default OperationSubmitter withTokenName(String tokenName) {
+        return this;
+    }
+
     /** Returns a submitter that sends all reads to one serving replica. The default suits one that has a single replica. */
     default CompletableFuture<OperationSubmitter> pinReplica() {
         return CompletableFuture.completedFuture(this);

@@ -19,6 +19,9 @@ public interface EventStore {
     /** Receives every entry in turn, once it and all before it are applied. */
     default void appendEntry(LogPoint point, EntryEvents events) {}
 
+    /** Reports that the state differs from the majority's, so any of its events may be wrong. */
+    default void discardEvents() {}
+
     /** Returns whether the engine may take further entries. */
     default boolean hasCapacity() {
         return true;

@@ -40,6 +40,13 @@ public final class BookingProjection {
                 .put(booking.reference().id(), Share.from(booking));
     }
 
+    /** Returns the rows of an export in the form of {@link #listAllLiveShares}. */
+    public static Map<Long, Map<BookingId, Share>> groupShares(List<Booking> rows) {
+        BookingProjection projection = new BookingProjection(true);
+        rows.forEach(projection::addBooking);
+        return projection.sharesBySegmentKey;
+    }
+
     public void applyEvent(InventoryEvent event) {
         if (event instanceof InventoryEvent.BookingEvent change) {
             change.listDefinitions().stream()

@@ -194,7 +194,7 @@ public final class CommandPipeline {
                     && (builder.getLength() >= settings.fullPayloadBytes() || !builder.canAdd(length, batch.count()))) {
                 break;
             }
-            builder.add(batch.envelopes(), 0, length, batch.count());
+            builder.add(batch.envelopes(), 0, length, batch.count(), batch.tokenName());
             batches.add(unsent.remove());
         }
         return batches;

@@ -7,8 +7,9 @@ import io.cinnabar.protocol.Refusal;
  * Validated envelopes from one client, all commands or all reads, that are answered together.
  *
  * @param envelopes exactly {@code count} envelopes, never modified afterwards
+ * @param tokenName of the token that sent the commands, or empty
  */
-public record RequestBatch(boolean isCommand, byte[] envelopes, int count, Callback callback) {
+public record RequestBatch(boolean isCommand, byte[] envelopes, int count, String tokenName, Callback callback) {
     public static final int MAX_BYTES = 1024 * 1024;
     public static final int MAX_COUNT = 4096;
 
@@ -19,6 +20,11 @@ public record RequestBatch(boolean isCommand, byte[] envelopes, int count, Callb
     private static final int FULL_COST_BYTES = 128;
 
     private static final int MAX_DISCOUNT_FACTOR = 4;
+
+    /** Creates a batch without a token. */
+    public RequestBatch(boolean isCommand, byte[] envelopes, int count, Callback callback) {
+        this(isCommand, envelopes, count, "", callback);
+    }
 
     /**
      * Returns a batch's share of the admission limit, in bytes. The limit bounds the time that requests queue, and

@@ -6,6 +6,7 @@ import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.checkpoint.Checkpointer;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.GarbageBudget;
+import io.cinnabar.engine.event.EventStore;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.VersionClosedException;
 import io.cinnabar.engine.partition.MemoryUsage;
@@ -50,6 +51,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private final ReadFailureMonitor readFailures;
     private final List<Snapshot> digestSnapshots = new ArrayList<>();
     private volatile Engine engine;
+    private EventStore events = EventStore.NONE;
     private @Nullable FileDetailsStore details;
     private @Nullable DamagedFileException detailsDamage;
     private boolean isRepairingDetails;
@@ -103,6 +105,11 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         try (Checkpoint checkpoint = store.acquireReusable()) {
             engine.preload(checkpoint, Math.ceilDiv(settings.checkpoint().loadTaskCount(), 2));
         }
+    }
+
+    /** Sets where the engines that start later pass their events. */
+    public void setEventStore(EventStore store) {
+        events = store;
     }
 
     public Engine getEngine() {
@@ -203,6 +210,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null));
+        engine.setEventStore(events);
         return engine.start(point, environment.version().getCurrent(), newDetails, source);
     }
 
@@ -349,6 +357,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
 
     /** A forced vote clears the need for a repair, and no checksum would reveal this damage again. */
     private void reportDivergence(String cause) {
+        events.discardEvents();
         damageListener.accept(cause);
         environment.executors().background().execute(() -> {
             try {

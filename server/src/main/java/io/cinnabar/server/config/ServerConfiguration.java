@@ -3,6 +3,7 @@ package io.cinnabar.server.config;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.cluster.Site;
+import io.cinnabar.feed.FeedSettings;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.net.InetSocketAddress;
@@ -28,6 +29,7 @@ public record ServerConfiguration(
         Map<Integer, InetSocketAddress> dialAddresses,
         ReplicaSettings settings,
         long stateMemoryBytes,
+        FeedSettings feed,
         RollbackSettings rollback,
         Site site) {
     public static final long DERIVED_FROM_MACHINE = 0;
@@ -60,6 +62,7 @@ public record ServerConfiguration(
                 dialAddresses,
                 settings,
                 stateMemoryBytes,
+                FeedSettings.DEFAULT,
                 RollbackSettings.DEFAULT,
                 Site.NONE);
     }

@@ -60,7 +60,8 @@ class InventoryApiTests {
     void exactlyTheInventoryReadsUseReadThreads() {
         assertThat(cluster.getRoutes()).allSatisfy(route -> {
             boolean isInventoryRead = route.path().equals("/v1/availability")
-                    || (route.method().equals("GET") && route.path().matches("/v1/(departures|bookings).*"));
+                    || (route.method().equals("GET")
+                            && route.path().matches("/v1/(departures|bookings|events|export).*"));
             assertThat(route.usesReadThread()).as(route.path()).isEqualTo(isInventoryRead);
         });
     }
@@ -100,7 +101,15 @@ class InventoryApiTests {
         }
         await().until(() ->
                 !client.get("/v1/status").expectStatus(200).get("digests").isEmpty());
-        List.of("/livez", "/readyz", "/readyz/sales", "/metrics", "/openapi.yaml", "/v1/cluster")
+        List.of(
+                        "/livez",
+                        "/readyz",
+                        "/readyz/sales",
+                        "/metrics",
+                        "/openapi.yaml",
+                        "/v1/cluster",
+                        "/v1/events?limit=1000",
+                        "/v1/export")
                 .forEach(client::get);
         assertThat(client.getSucceededOperations())
                 .containsExactlyInAnyOrderElementsOf(OpenApiDocument.listOperations().stream()

@@ -7,6 +7,7 @@ import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.cluster.Site;
 import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.feed.FeedSettings;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.replica.ReplicaSettings;
 import java.nio.file.Path;
@@ -61,6 +62,7 @@ final class ListenAddressesTests {
                 Map.of(),
                 ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 1, RouteChoice.AUTO, 1 << 20, 1 << 30),
                 ServerConfiguration.DERIVED_FROM_MACHINE,
+                FeedSettings.DEFAULT,
                 RollbackSettings.DEFAULT,
                 Site.NONE);
         return ListenAddresses.chooseAddress(configuration, isTlsEnabled, LOOPBACK_HOSTS::contains);

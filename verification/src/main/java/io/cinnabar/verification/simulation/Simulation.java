@@ -7,6 +7,7 @@ import io.cinnabar.verification.simulation.check.Invariant;
 import io.cinnabar.verification.simulation.check.Violation;
 import io.cinnabar.verification.simulation.client.ProgressChecker;
 import io.cinnabar.verification.simulation.client.SimulatedClient;
+import io.cinnabar.verification.simulation.client.SimulatedConsumer;
 import io.cinnabar.verification.simulation.client.Workload;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
 import io.cinnabar.verification.simulation.cluster.MachineProfile;
@@ -93,6 +94,7 @@ public final class Simulation {
         List<SimulatedClient> clients = Stream.generate(() -> new SimulatedClient(cluster, workload, intervalNanos))
                 .limit(clientCount)
                 .toList();
+        SimulatedConsumer consumer = new SimulatedConsumer(cluster);
         if (context.drawChance(0.9)) {
             context.events().runFor(context.random().nextLong(500, 1500) * EventQueue.MILLISECOND);
         }
@@ -113,6 +115,7 @@ public final class Simulation {
             cluster.getNetwork().heal();
         }
         ProgressChecker.checkProgress(cluster, cluster.getMachines());
+        consumer.checkBookings(cluster.getMachines());
         if (upgrade != null) {
             upgrade.checkFinalization();
         }

@@ -23,6 +23,7 @@ public final class CheckedLoad implements AutoCloseable {
     private final List<CompletableFuture<Void>> runs = new ArrayList<>();
     private final int requestsPerSecond;
     private final BulkSales bulkSales;
+    private final FeedConsumer feedConsumer;
     private volatile boolean isStopped;
 
     public CheckedLoad(
@@ -36,10 +37,12 @@ public final class CheckedLoad implements AutoCloseable {
         }
         try {
             sessions.forEach(session -> drivers.add(new LoadDriver(session, requestsPerSecond / clientCount)));
+            feedConsumer = new FeedConsumer(settings, findings);
         } catch (RuntimeException e) {
             sessions.forEach(Session::close);
             throw e;
         }
+        runs.add(CompletableFuture.runAsync(() -> feedConsumer.followFeed(() -> isStopped), NEW_THREAD));
         bulkSales = new BulkSales(sessions.getFirst());
         for (Session session : sessions) {
             for (int index = 0; index < LIFECYCLES_PER_CLIENT; index++) {
@@ -85,6 +88,7 @@ public final class CheckedLoad implements AutoCloseable {
                         .toList());
             }
         }
+        feedConsumer.auditFeed();
         monitor.compareDigests();
     }
 
@@ -92,6 +96,7 @@ public final class CheckedLoad implements AutoCloseable {
     @Override
     public void close() {
         isStopped = true;
+        feedConsumer.close();
         sessions.forEach(Session::close);
     }
 

@@ -28,6 +28,8 @@ public enum Invariant {
     BOOKING_MATCHES_RECEIPTS,
     /** The list has each departure once, with the status and definition that the accepted commands imply. */
     LIST_MATCHES_COMMANDS,
+    /** The change feed has exactly the oracle's events, in order, and folding them gives its bookings. */
+    FEED_MATCHES_ORACLE,
     /** Crashes, power losses and I/O errors never damage synced data, which a repair would otherwise hide. */
     NO_UNEXPLAINED_DAMAGE,
     /** A replica stops only for an injected crash, I/O error or full disk. */

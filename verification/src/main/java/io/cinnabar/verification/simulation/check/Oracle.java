@@ -1,6 +1,6 @@
 package io.cinnabar.verification.simulation.check;
 
-import io.cinnabar.engine.CommandBatch;
+import io.cinnabar.engine.EngineRules;
 import io.cinnabar.engine.EntryFormats;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.SynchronousEngine;
@@ -8,11 +8,15 @@ import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.ScanPage;
 import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingScan;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureLookup;
 import io.cinnabar.protocol.inventory.Query;
-import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +32,7 @@ import java.util.function.Consumer;
 public final class Oracle implements AutoCloseable {
     private final Counters counters;
     private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
+    private final EventLedger events = new EventLedger();
     private final InventoryLedger ledger;
     private final List<LogEntry> log = new ArrayList<>();
     private final Map<Long, Integer> leaderIdsByTerm = new HashMap<>();
@@ -36,11 +41,13 @@ public final class Oracle implements AutoCloseable {
     private final List<TrackedRead> openReads = new ArrayList<>();
     private final ByteWriter result = new ByteWriter();
     private Consumer<LogEntry> commitListener = _ -> {};
+    private boolean hasOnlyEventFormats = true;
     private long position;
     private int formatVersion;
 
     public Oracle(Counters counters) {
         this.counters = counters;
+        engine.setEventRecorder(events.getRecorder());
         ledger = new InventoryLedger(counters, this::readState);
     }
 
@@ -119,6 +126,32 @@ public final class Oracle implements AutoCloseable {
         }
     }
 
+    public EventLedger getEvents() {
+        return events;
+    }
+
+    /** Returns whether every entry has a format that emits events. */
+    public boolean hasOnlyEventFormats() {
+        return hasOnlyEventFormats;
+    }
+
+    /** Returns the rows of an export. */
+    public List<Booking> listBookings() {
+        List<Booking> bookings = new ArrayList<>();
+        for (int pageIndex = 0; ; ) {
+            ScanPage<BookingScan.Row> page = readState(new BookingScan(getLastIndex(), pageIndex));
+            page.rows().forEach(row -> bookings.add(row.booking()));
+            pageIndex += page.status() == ScanPage.Status.PENDING ? 0 : 1;
+            if (page.status() == ScanPage.Status.LAST) {
+                return bookings;
+            }
+        }
+    }
+
+    public boolean hasDeparture(long segmentKey) {
+        return readState(new DepartureLookup(segmentKey)).isPresent();
+    }
+
     public boolean isExpectedDigest(StateDigest digest) {
         return digest.equals(digestsByIndex.get(digest.index()));
     }
@@ -133,6 +166,7 @@ public final class Oracle implements AutoCloseable {
         log.add(entry);
         counters.increment(Counter.COMMITS);
         followFormatVersion(entry);
+        events.getRecorder().beginEntry(entry.logTime());
         switch (entry.type()) {
             case COMMANDS -> executeCommands(entry);
             case SWEEP -> engine.sweep(SweepEntry.getPartitionNumber(entry.payload()), entry.logTime());
@@ -140,6 +174,7 @@ public final class Oracle implements AutoCloseable {
                 digestsByIndex.put(entry.index(), new StateDigest(entry.index(), position, engine.computeDigest()));
             default -> {}
         }
+        events.endEntry();
         openReads.forEach(this::executeRead);
     }
 
@@ -153,18 +188,17 @@ public final class Oracle implements AutoCloseable {
                     "entry %s has formatVersion=%d, after one with %d", describe(entry), version, formatVersion);
         }
         formatVersion = version;
+        hasOnlyEventFormats &= EngineRules.forVersion(version).recordsEvents();
         engine.setFormatVersion(version);
     }
 
     private void executeCommands(LogEntry entry) {
-        CommandBatch.forEachCommand(entry.payload(), (array, offset) -> {
-            result.truncate(0);
-            engine.executeCommand(array, offset, entry.logTime(), result);
+        engine.executeBatch(entry.payload(), entry.logTime(), (array, offset, commandResult) -> {
             recordResult(
                     commands.get((int) Envelope.getRequestIdLow(array, offset)),
                     entry,
                     Envelope.getDeadline(array, offset),
-                    result.toByteArray());
+                    commandResult.toByteArray());
             position++;
         });
     }
@@ -179,7 +213,7 @@ public final class Oracle implements AutoCloseable {
         }
     }
 
-    private <T> Result<T> readState(Query<T> query) {
+    private <T> T readState(Operation<T> query) {
         ByteWriter envelope = new ByteWriter();
         query.encode(envelope, 0, 0, 0);
         ByteWriter reply = new ByteWriter();

@@ -137,7 +137,8 @@ public final class Attempt implements RequestBatch.Callback {
     private void submit(SimulatedMachine machine, List<byte[]> envelopes) {
         ByteWriter writer = new ByteWriter();
         envelopes.forEach(writer::writeBytes);
-        if (!machine.submit(new RequestBatch(reads.isEmpty(), writer.finish(), envelopes.size(), this))) {
+        String tokenName = startIndex % 4 == 0 ? "" : "shop-" + startIndex % 23;
+        if (!machine.submit(new RequestBatch(reads.isEmpty(), writer.finish(), envelopes.size(), tokenName, this))) {
             onRefused(Refusal.NO_LEADER);
         }
     }

@@ -4,6 +4,7 @@ import io.cinnabar.consensus.RaftSettings;
 import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.engine.checkpoint.CheckpointSettings;
+import io.cinnabar.feed.FeedSettings;
 import io.cinnabar.recovery.RecoverySettings;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.replica.ReplicaSettings;
@@ -74,6 +75,13 @@ public record MachineProfile(
                 context.drawLogUniform(5 * MICROSECOND, 1000 * MICROSECOND),
                 context.drawLogUniform(100 * MICROSECOND, 10_000 * MICROSECOND),
                 context.drawLogUniform(50 * MICROSECOND, 5000 * MICROSECOND));
+    }
+
+    /** Returns limits of the change feed that vary with those of recovery and of the log. */
+    public FeedSettings getFeedSettings() {
+        int blockBytes = settings.recovery().chunkBytes();
+        long retentionBytes = Math.clamp(settings.log().retentionBytes(), 2L * blockBytes, 1L << 30) * 8;
+        return new FeedSettings(FeedSettings.DEFAULT.retentionMillis(), retentionBytes, blockBytes, 64L * KIB);
     }
 
     public MachineProfile withDiskNanos(long newDiskNanos) {

@@ -2,6 +2,7 @@ package io.cinnabar.verification.simulation.cluster;
 
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.feed.ChangeFeed;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.VersionRange;
@@ -35,7 +36,7 @@ public final class SimulatedMachine {
     private static final long START_WALL_MILLIS = 1_800_000_000_000L;
 
     private record RunningReplica(
-            Replica replica, SimulatedThreads threads, PeerListener listener, SimulatedFence fence) {}
+            Replica replica, ChangeFeed feed, SimulatedThreads threads, PeerListener listener, SimulatedFence fence) {}
 
     private final SimulationContext context;
     private final SimulatedNetwork network;
@@ -55,6 +56,8 @@ public final class SimulatedMachine {
     private long wallOffsetMillis;
     private int startCount;
     private boolean isDraining;
+    private boolean hasDroppedEvents;
+    private boolean hasExecutedWrongly;
 
     SimulatedMachine(
             SimulationContext context,
@@ -197,6 +200,8 @@ public final class SimulatedMachine {
             isDraining = false;
             corruptedEnvelope = null;
             ended.threads().stop();
+            hasDroppedEvents = hasDroppedEvents || ended.feed().getDroppedBytes() > 0;
+            ended.feed().close();
             ended.replica().close();
             network.onProcessEnded(endpointId);
         }
@@ -252,6 +257,15 @@ public final class SimulatedMachine {
     /** Returns whether a wrong execution is about to happen, or has happened and is not yet detected. */
     public boolean mayDiverge() {
         return corruptedEnvelope != null || checker.mayBeDiverged();
+    }
+
+    public boolean hasExecutedWrongly() {
+        return hasExecutedWrongly;
+    }
+
+    /** Returns whether any process has dropped events, for retention or for space. */
+    public boolean hasDroppedEvents() {
+        return hasDroppedEvents || (process != null && process.feed().getDroppedBytes() > 0);
     }
 
     public void administer(AdminRequest request) {
@@ -319,8 +333,9 @@ public final class SimulatedMachine {
                 0,
                 incarnation,
                 storage.directory().getClusterVersion());
-        Replica replica = Replica.start(environment, profile.settings(), storage, checker);
-        process = new RunningReplica(replica, threads, replica.getPeerListener(), fence);
+        ChangeFeed feed = new ChangeFeed(environment, profile.getFeedSettings());
+        Replica replica = Replica.start(environment, profile.settings(), storage, checker, feed::register);
+        process = new RunningReplica(replica, feed, threads, replica.getPeerListener(), fence);
         fence.start(process.listener()::onSuperseded);
         gaps.observeStart(this, replica.getGapIndex());
         scheduleTick(process, profile.tickNanos());
@@ -340,6 +355,7 @@ public final class SimulatedMachine {
             context.trace("replica %d: wrong execution", getId());
             envelope[Envelope.getCommandBodyOffset(envelope, 0) + 1] ^= 1;
             corruptedEnvelope = null;
+            hasExecutedWrongly = true;
             checker.onStateCorrupted();
         }
     }

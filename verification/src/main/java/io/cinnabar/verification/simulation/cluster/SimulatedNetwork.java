@@ -11,6 +11,7 @@ import io.cinnabar.recovery.message.FetchResponse;
 import io.cinnabar.recovery.message.Message.FetchRequest;
 import io.cinnabar.recovery.message.MessageCodec;
 import io.cinnabar.recovery.message.Query.DetailsQuery;
+import io.cinnabar.replica.PeerMessageRouter;
 import io.cinnabar.verification.simulation.check.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -295,7 +296,8 @@ public final class SimulatedNetwork {
     }
 
     private static boolean isDetailsRequest(byte[] bulkMessage) {
-        return !FetchResponse.isFetchResponse(bulkMessage)
+        return bulkMessage[0] != PeerMessageRouter.ROUTED_BULK_MARKER
+                && !FetchResponse.isFetchResponse(bulkMessage)
                 && MessageCodec.decode(bulkMessage) instanceof FetchRequest request
                 && request.query() instanceof DetailsQuery;
     }

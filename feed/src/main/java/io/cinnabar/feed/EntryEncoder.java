@@ -1,0 +1,103 @@
+package io.cinnabar.feed;
+
+import io.cinnabar.engine.event.EntryEvents;
+import io.cinnabar.protocol.events.EventBlock;
+import io.cinnabar.protocol.events.EventBlockBuilder;
+import io.cinnabar.protocol.events.EventCursor;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns applied entries into blocks, and appends them. One background task at a time uses it. */
+final class EntryEncoder {
+    /** {@code start} is the end of the previous entry. */
+    record AppliedEntry(EventCursor start, long logTime, EntryEvents events) {
+        EventCursor getEnd() {
+            return EventCursor.createAfterEntry(start.index() + 1, logTime);
+        }
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(EntryEncoder.class);
+
+    private final EventFiles files;
+    private final FeedSettings settings;
+    private final BlockAppender appender;
+    private final AtomicLong droppedBytes;
+
+    /** Is empty after each task, unless the disk is full. */
+    private final ArrayDeque<EventBlock> unwrittenBlocks = new ArrayDeque<>();
+
+    private long unwrittenBytes;
+
+    /** At first, no entry continues it. */
+    private EventBlockBuilder builder = new EventBlockBuilder(EventCursor.createAfterEntry(-1, 0));
+
+    EntryEncoder(FeedContext context) {
+        files = context.files;
+        settings = context.settings;
+        droppedBytes = context.droppedBytes;
+        appender = new BlockAppender(context);
+    }
+
+    /** Writes the blocks that a full disk has refused and then {@code entries}. Returns false if the disk is full. */
+    boolean writeEntries(List<AppliedEntry> entries) {
+        EventCursor storedEnd = EventCursor.ORIGIN;
+        for (AppliedEntry entry : entries) {
+            if (!entry.start().equals(builder.getEnd())) {
+                // A replay emits again what the files may have.
+                if (storedEnd.isBefore(entry.getEnd())) {
+                    storedEnd = files.findContiguousEnd(entry.start());
+                }
+                if (!storedEnd.isBefore(entry.getEnd())) {
+                    continue;
+                }
+                queueBlock();
+                builder = new EventBlockBuilder(entry.start());
+            }
+            encodeEntry(entry);
+        }
+        queueBlock();
+        return appendBlocks();
+    }
+
+    /** Deletes all events, with those that are not written. */
+    void discardEvents() {
+        files.deleteFiles(_ -> true);
+        unwrittenBlocks.clear();
+        unwrittenBytes = 0;
+    }
+
+    private void encodeEntry(AppliedEntry entry) {
+        builder.beginEntry(entry.logTime());
+        entry.events().visitEvents((callerName, key, array, offset, length) -> {
+            if (builder.getLength() >= settings.blockBytes()) {
+                queueBlock();
+            }
+            builder.addEvent(callerName, key, array, offset, length);
+        });
+        builder.endEntry();
+    }
+
+    private void queueBlock() {
+        if (builder.getLength() > 0) {
+            unwrittenBlocks.add(builder.takeBlock());
+            unwrittenBytes += unwrittenBlocks.getLast().getEncodedLength();
+        }
+    }
+
+    private boolean appendBlocks() {
+        while (!unwrittenBlocks.isEmpty() && appender.tryAppend(unwrittenBlocks.getFirst())) {
+            unwrittenBytes -= unwrittenBlocks.removeFirst().getEncodedLength();
+        }
+        boolean isWritten = unwrittenBlocks.isEmpty();
+        while (unwrittenBytes > settings.maxQueuedBytes()) {
+            EventBlock dropped = unwrittenBlocks.removeFirst();
+            unwrittenBytes -= dropped.getEncodedLength();
+            droppedBytes.addAndGet(dropped.getEncodedLength());
+            LOGGER.error("the disk is full, so the events up to cursor={} are left to the peers", dropped.getEnd());
+        }
+        return isWritten;
+    }
+}

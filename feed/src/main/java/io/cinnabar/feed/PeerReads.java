@@ -1,0 +1,158 @@
+package io.cinnabar.feed;
+
+import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.events.EventBlock;
+import io.cinnabar.protocol.events.EventRead;
+import io.cinnabar.protocol.events.EventReadResult;
+import io.cinnabar.protocol.events.EventReadResult.Status;
+import io.cinnabar.replica.PeerMessageRouter;
+import io.cinnabar.replica.ReplicaEnvironment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the connected peers in turn for what the local files lack, and answers their reads. Confined to core.
+ *
+ * <pre>
+ * EVENT_REQUEST   i64 request id, the body of an {@link EventRead}; on the control lane
+ * EVENT_RESPONSE  i64 request id, an {@link EventReadResult}; on a bulk lane
+ * </pre>
+ */
+final class PeerReads {
+    /** The first result with a block, or else the status of each peer that has answered. */
+    record Outcome(@Nullable EventBlock block, List<Status> failures) {
+        int countFailures(Status status) {
+            return Collections.frequency(failures, status);
+        }
+
+        /** Returns the number of peers that have executed far enough, and lack the events. */
+        int countAbsences() {
+            return countFailures(Status.MISSING) + countFailures(Status.EXPIRED);
+        }
+    }
+
+    private static final class Search {
+        final EventRead read;
+        final long timeoutNanos;
+        final Consumer<Outcome> callback;
+        final ArrayDeque<Integer> remainingPeerIds;
+        final List<Status> failures = new ArrayList<>();
+        int peerId;
+        long deadlineNanos;
+
+        Search(EventRead read, long timeoutNanos, Collection<Integer> peerIds, Consumer<Outcome> callback) {
+            this.read = read;
+            this.timeoutNanos = timeoutNanos;
+            this.callback = callback;
+            remainingPeerIds = new ArrayDeque<>(peerIds);
+        }
+    }
+
+    private final ReplicaEnvironment environment;
+
+    /** The peer that last had a block is first, and one that has timed out is last. */
+    private final SequencedSet<Integer> connectedPeerIds = new LinkedHashSet<>();
+
+    private final Map<Long, Search> searchesByRequestId = new LinkedHashMap<>();
+
+    /** Starts at a random value, so that a response to an earlier process matches no request. */
+    private long lastRequestId;
+
+    PeerReads(ReplicaEnvironment environment) {
+        this.environment = environment;
+        lastRequestId = environment.incarnation();
+    }
+
+    void register(PeerMessageRouter router, LocalReads localReads) {
+        router.addConnectionListener(connectedPeerIds::add);
+        router.addDisconnectionListener(peerId -> {
+            connectedPeerIds.remove(peerId);
+            skipPeers(search -> search.peerId == peerId);
+        });
+        router.registerDecoder(PeerMessageType.EVENT_REQUEST, (peerId, body) -> {
+            long requestId = body.readLong();
+            EventRead read = EventRead.readBody(body);
+            return () -> localReads.read(read, result -> sendResponse(peerId, requestId, result));
+        });
+        router.registerDecoder(PeerMessageType.EVENT_RESPONSE, (_, body) -> {
+            long requestId = body.readLong();
+            EventReadResult result = EventReadResult.read(body);
+            return () -> handleResponse(requestId, result);
+        });
+    }
+
+    /** {@code timeoutNanos} is for each peer. {@code callback} may run before this returns. */
+    void read(EventRead read, long timeoutNanos, Consumer<Outcome> callback) {
+        askNextPeer(new Search(read, timeoutNanos, connectedPeerIds, callback));
+    }
+
+    void tick(long nowNanos) {
+        if (!searchesByRequestId.isEmpty()) {
+            skipPeers(search -> nowNanos - search.deadlineNanos > 0);
+        }
+    }
+
+    private void skipPeers(Predicate<Search> filter) {
+        List<Search> searches =
+                searchesByRequestId.values().stream().filter(filter).toList();
+        searchesByRequestId.values().removeAll(searches);
+        for (Search search : searches) {
+            if (connectedPeerIds.contains(search.peerId)) {
+                connectedPeerIds.addLast(search.peerId);
+            }
+            search.failures.add(Status.UNAVAILABLE);
+            askNextPeer(search);
+        }
+    }
+
+    private void askNextPeer(Search search) {
+        search.remainingPeerIds.retainAll(connectedPeerIds);
+        if (search.remainingPeerIds.isEmpty()) {
+            search.callback.accept(new Outcome(null, search.failures));
+            return;
+        }
+        search.peerId = search.remainingPeerIds.remove();
+        search.deadlineNanos = environment.getNanos() + search.timeoutNanos;
+        searchesByRequestId.put(++lastRequestId, search);
+        ByteWriter message =
+                new ByteWriter().writeEnum(PeerMessageType.EVENT_REQUEST).writeLong(lastRequestId);
+        environment
+                .transport()
+                .sendControl(search.peerId, search.read.writeBody(message).finish());
+    }
+
+    private void handleResponse(long requestId, EventReadResult result) {
+        Search search = searchesByRequestId.remove(requestId);
+        if (search == null) {
+            return;
+        }
+        if (!result.hasBlock()) {
+            search.failures.add(result.status());
+            askNextPeer(search);
+            return;
+        }
+        if (connectedPeerIds.contains(search.peerId)) {
+            connectedPeerIds.addFirst(search.peerId);
+        }
+        search.callback.accept(new Outcome(result.block(), search.failures));
+    }
+
+    private void sendResponse(int peerId, long requestId, EventReadResult result) {
+        ByteWriter message = new ByteWriter(3 + Long.BYTES + result.block().getEncodedLength())
+                .writeByte(PeerMessageRouter.ROUTED_BULK_MARKER)
+                .writeEnum(PeerMessageType.EVENT_RESPONSE)
+                .writeLong(requestId);
+        environment.transport().sendBulk(peerId, 0, result.write(message).finish());
+    }
+}

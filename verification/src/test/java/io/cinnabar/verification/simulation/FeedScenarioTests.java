@@ -1,0 +1,191 @@
+package io.cinnabar.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.protocol.events.EventCursor;
+import io.cinnabar.protocol.events.EventRead;
+import io.cinnabar.protocol.events.EventReadResult;
+import io.cinnabar.protocol.events.EventReadResult.Status;
+import io.cinnabar.protocol.inventory.InventoryEvent;
+import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.verification.simulation.check.Counter;
+import io.cinnabar.verification.simulation.client.SimulatedConsumer;
+import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import io.cinnabar.verification.simulation.fault.Divergence;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The change feed loses no event while a minority of the disks is lost, and says so when it has none. */
+class FeedScenarioTests {
+    private static final String FILE_PATTERN = "events_.*";
+
+    @ForEachClusterSize
+    void everyDiskIsReplacedInTurn(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRetentionKib(64))) {
+            scenario.discardLogPrefix();
+            for (SimulatedMachine machine : scenario.getMachines()) {
+                machine.kill();
+                machine.getDisk().erase();
+                machine.start();
+                scenario.checkProgress();
+            }
+
+            checkWholeFeed(scenario, scenario.getMachines());
+        }
+    }
+
+    @Test
+    void aReplicaThatSkippedEntriesServesTheirEventsOnceItsSourceIsLost() {
+        try (Scenario scenario =
+                new Scenario(3, new TestProfile().setShortLogKib(1).setRoute(RouteChoice.TRANSFER))) {
+            List<SimulatedMachine> followers = scenario.listFollowers();
+            SimulatedMachine source = scenario.getLeader();
+            followers.getFirst().kill();
+            scenario.startLoad();
+            scenario.runMillis(2000);
+            scenario.stopLoad();
+            followers.getFirst().start();
+            scenario.checkProgress();
+
+            followers.getLast().kill();
+            deleteEvents(followers.getLast());
+            followers.getLast().start();
+            source.kill();
+
+            checkWholeFeed(scenario, followers);
+        }
+    }
+
+    @Test
+    void aCheckpointIsNotStoredBeforeItsEvents() {
+        try (Scenario scenario = new Scenario(3)) {
+            scenario.buySeat(scenario.getLeader(), 0);
+            scenario.storeCheckpoint();
+            scenario.getMachines().forEach(SimulatedMachine::losePower);
+            scenario.startAll();
+
+            checkWholeFeed(scenario, scenario.getMachines());
+        }
+    }
+
+    @Test
+    void aDamagedFileIsFetchedAgain() {
+        try (Scenario scenario = new Scenario(3)) {
+            SimulatedMachine damaged = scenario.listFollowers().getFirst();
+            scenario.startLoad();
+            scenario.runMillis(2000);
+            scenario.stopLoad();
+            scenario.storeCheckpoint();
+            damaged.getDisk().flipBit(listEventFiles(damaged).getFirst(), 20);
+
+            assertThat(read(scenario, damaged, EventRead.Kind.EVENTS, EventCursor.ORIGIN, 1)
+                            .hasBlock())
+                    .isTrue();
+            scenario.runMillis(1000);
+            scenario.checkProgress();
+            deleteEventsOfOthers(scenario, damaged);
+
+            checkWholeFeed(scenario, List.of(damaged));
+        }
+    }
+
+    @Test
+    void aDivergedReplicaReplacesItsEvents() {
+        try (Scenario scenario = new Scenario(3)) {
+            SimulatedMachine victim = scenario.listFollowers().getFirst();
+            Divergence.inject(scenario.cluster, victim);
+            scenario.waitUntil(() -> victim.getChecker().getStartedRepairCount() > 0);
+            scenario.checkProgress();
+
+            EventReadResult result = read(scenario, victim, EventRead.Kind.EVENTS, EventCursor.ORIGIN, 1000);
+
+            assertThat(InventoryEvent.decodeBlock(result.block()))
+                    .anyMatch(event -> event.type().isAboutBooking());
+            scenario.context.oracle().getEvents().checkBlock(victim.getId(), result.block());
+        }
+    }
+
+    @Test
+    void retentionBoundsTheFilesAndAnOlderCursorHasExpired() {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setRetentionKib(4))) {
+            SimulatedMachine leader = scenario.getLeader();
+            long retentionBytes = leader.getProfile().getFeedSettings().retentionBytes();
+            scenario.startLoad();
+            scenario.runMillis(15_000);
+            scenario.stopLoad();
+            scenario.runMillis(1000);
+            scenario.listFollowers().getFirst().kill();
+
+            EventCursor oldest = read(scenario, leader, EventRead.Kind.OLDEST_CURSOR, EventCursor.ORIGIN, 0)
+                    .block()
+                    .getStart();
+
+            assertThat(listEventFiles(leader).stream()
+                            .mapToLong(name -> leader.getDisk().readFile(name).length)
+                            .sum())
+                    .isBetween(retentionBytes / 2, retentionBytes + 1024);
+            assertThat(read(scenario, leader, EventRead.Kind.EVENTS, EventCursor.ORIGIN, 1)
+                            .status())
+                    .isEqualTo(Status.EXPIRED);
+            assertThat(read(scenario, leader, EventRead.Kind.CURSOR_AT_TIME, EventCursor.ORIGIN, 1)
+                            .status())
+                    .isEqualTo(Status.EXPIRED);
+            assertThat(read(scenario, leader, EventRead.Kind.EVENTS, oldest, 1).status())
+                    .isEqualTo(Status.MORE);
+        }
+    }
+
+    @Test
+    void eventsThatOnlyAnUnreachableReplicaHasAreNotReportedAsExpired() {
+        try (Scenario scenario = new Scenario(3)) {
+            SimulatedMachine holder = scenario.listFollowers().getFirst();
+            scenario.buySeat(holder, 0);
+            scenario.storeCheckpoint();
+            holder.kill();
+            deleteEventsOfOthers(scenario, holder);
+            SimulatedMachine leader = scenario.getLeader();
+
+            assertThat(read(scenario, leader, EventRead.Kind.EVENTS, EventCursor.ORIGIN, 1)
+                            .status())
+                    .isEqualTo(Status.UNAVAILABLE);
+            holder.start();
+
+            checkWholeFeed(scenario, List.of(leader));
+        }
+    }
+
+    /** Needs a checkpoint, before which no replica executes anything again. */
+    private static void deleteEventsOfOthers(Scenario scenario, SimulatedMachine excluded) {
+        List<SimulatedMachine> others = scenario.listOthers(List.of(excluded));
+        others.forEach(SimulatedMachine::kill);
+        others.forEach(FeedScenarioTests::deleteEvents);
+        others.forEach(SimulatedMachine::start);
+    }
+
+    private static void deleteEvents(SimulatedMachine machine) {
+        listEventFiles(machine).forEach(machine.getDisk()::delete);
+    }
+
+    private static List<String> listEventFiles(SimulatedMachine machine) {
+        return machine.getDisk().listFiles().stream()
+                .filter(name -> name.matches(FILE_PATTERN))
+                .toList();
+    }
+
+    private static void checkWholeFeed(Scenario scenario, List<SimulatedMachine> machines) {
+        SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster);
+        consumer.checkBookings(machines);
+        assertThat(consumer.isExpired()).isFalse();
+        assertThat(scenario.getCount(Counter.EVENTS_READ)).isPositive();
+    }
+
+    private static EventReadResult read(
+            Scenario scenario, SimulatedMachine machine, EventRead.Kind kind, EventCursor cursor, long argument) {
+        List<EventReadResult> results = new ArrayList<>();
+        scenario.waitUntil(machine::isServing);
+        SimulatedConsumer.submitRead(machine, new EventRead(kind, cursor, argument), results::add);
+        scenario.waitUntil(() -> !results.isEmpty());
+        return results.getFirst();
+    }
+}
