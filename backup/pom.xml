@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>cinnabar-backup</artifactId>
-  <description>Writes and reads backups.</description>
+  <description>Writes and reads backups and archives.</description>
 
   <dependencies>
     <dependency>

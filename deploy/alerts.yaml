@@ -36,6 +36,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: 'The wall clock of {{ $labels.instance }} differs from log time by over 10 s.'}
 
+      - alert: CinnabarArchiveBehind
+        # A textfile collector reads archive.prom, so this also fires while the archiver is down.
+        expr: time() - cinnabar_archive_time_seconds > 60
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: 'The archive on {{ $labels.instance }} cannot restore the last minute.'}
+
       - alert: CinnabarStateRepaired
         # A start that finds damage counts it before the first scrape.
         expr: |

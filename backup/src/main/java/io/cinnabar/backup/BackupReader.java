@@ -49,13 +49,14 @@ public final class BackupReader {
     }
 
     /** Makes the backup the checkpoint of a data directory that has none. */
-    public static void restore(Path file, FileSystem dataDirectory, BackupProgress progress) throws IOException {
+    public static BackupHeader restore(Path file, FileSystem dataDirectory, BackupProgress progress)
+            throws IOException {
         try (CheckpointStore store = CheckpointStore.open(dataDirectory, StoreSettings.DEFAULT, Runnable::run)) {
             if (dataDirectory.exists(CheckpointStore.MANIFEST_NAME)) {
                 throw new IOException(
                         "directory=%s already has a checkpoint".formatted(dataDirectory.getDirectoryPath()));
             }
-            read(file, store, progress);
+            return read(file, store, progress);
         }
     }
 

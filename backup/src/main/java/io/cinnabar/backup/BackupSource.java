@@ -5,11 +5,16 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.details.MemoryDetailsStore;
+import io.cinnabar.engine.event.EventRecorder;
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.inventory.state.BookingDraft;
+import io.cinnabar.inventory.state.BookingTable;
+import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.SoftwareVersion;
+import io.cinnabar.protocol.events.EventBlock;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
@@ -21,6 +26,7 @@ import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.log.OpenedLog;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -165,6 +171,38 @@ final class BackupSource implements AutoCloseable {
                     .sweep(SweepEntry.getPartitionNumber(payload), entry.logTime());
         }
         point = new LogPoint(entry.index(), entry.term(), entry.logTime(), position);
+    }
+
+    /** Replays a committed entry, and returns its events. Their cursors are meaningless. */
+    EventBlock replayWithEvents(LogEntry entry) {
+        EventRecorder recorder = new EventRecorder();
+        recorder.beginEntry(entry.logTime());
+        loadEngine().setEventRecorder(recorder);
+        replayEntry(entry, /* isCommitted= */ true);
+        return recorder.takeBlock();
+    }
+
+    /** Passes each departure's share of each booking, in a draft that is valid during the call. */
+    void forEachShare(Consumer<BookingDraft> consumer) {
+        StoredDeparture departure = new StoredDeparture();
+        BookingDraft booking = new BookingDraft();
+        forEachPartition(partition -> partition.forEachSegment(segment -> {
+            BookingTable bookings =
+                    departure.bind(segment, 0, FormatVersion.CURRENT).getBookings();
+            bookings.forEachShare(share -> {
+                bookings.read(share, booking);
+                consumer.accept(booking);
+            });
+        }));
+    }
+
+    void forEachPartition(Consumer<Partition> consumer) {
+        try (Partition partition = new Partition(0)) {
+            for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
+                loadPartition(partitionNumber, partition);
+                consumer.accept(partition);
+            }
+        }
     }
 
     /** A directory without a checkpoint may have a log of release 0.1, which only the migration replays. */

@@ -37,6 +37,11 @@ final class BackupWriter {
     private long digest;
     private int segmentCount;
 
+    /** Writes all that follows the header, and returns the header. */
+    interface BodyWriter {
+        BackupHeader writeBody(OutputStream output) throws IOException;
+    }
+
     private BackupWriter(BackupSource source, OutputStream output, BackupProgress progress) {
         this.source = source;
         this.output = output;
@@ -48,6 +53,11 @@ final class BackupWriter {
     static BackupHeader write(
             BackupSource source, UUID clusterId, boolean isUnauthenticated, Path file, BackupProgress progress)
             throws IOException {
+        return writeFile(file, output -> writeBody(source, clusterId, isUnauthenticated, output, progress));
+    }
+
+    /** Is {@link #write} for a body from elsewhere. */
+    static BackupHeader writeFile(Path file, BodyWriter body) throws IOException {
         Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
         PartialFile.deleteAbandonedFiles(directory);
         if (Files.exists(file)) {
@@ -57,19 +67,7 @@ final class BackupWriter {
             FileChannel channel = partialFile.channel();
             OutputStream output = Channels.newOutputStream(channel);
             channel.position(BackupHeader.LENGTH);
-            BackupWriter writer = new BackupWriter(source, output, progress);
-            writer.writeImages();
-            writer.writeDetails();
-            progress.onProgress(writer.expectedBytes, writer.expectedBytes);
-            BackupHeader header = new BackupHeader(
-                    source.getFormatVersion(),
-                    clusterId,
-                    isUnauthenticated,
-                    source.getPoint(),
-                    source.getCompleteLogTime(),
-                    writer.digest,
-                    writer.segmentCount,
-                    writer.stateBytes);
+            BackupHeader header = body.writeBody(output);
             channel.position(0);
             output.write(header.encode());
             channel.force(true);
@@ -78,6 +76,28 @@ final class BackupWriter {
             new DiskFileSystem(directory).syncDirectory();
             return header;
         }
+    }
+
+    static BackupHeader writeBody(
+            BackupSource source,
+            UUID clusterId,
+            boolean isUnauthenticated,
+            OutputStream output,
+            BackupProgress progress)
+            throws IOException {
+        BackupWriter writer = new BackupWriter(source, output, progress);
+        writer.writeImages();
+        writer.writeDetails();
+        progress.onProgress(writer.expectedBytes, writer.expectedBytes);
+        return new BackupHeader(
+                source.getFormatVersion(),
+                clusterId,
+                isUnauthenticated,
+                source.getPoint(),
+                source.getCompleteLogTime(),
+                writer.digest,
+                writer.segmentCount,
+                writer.stateBytes);
     }
 
     private void writeImages() throws IOException {

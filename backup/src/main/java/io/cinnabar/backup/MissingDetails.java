@@ -2,14 +2,10 @@ package io.cinnabar.backup;
 
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.EntryFormats;
-import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.ReferencedIds;
-import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.inventory.state.BookingDraft;
-import io.cinnabar.inventory.state.BookingTable;
-import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.inventory.BookingReference;
@@ -23,7 +19,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /** The details that the final state refers to, and of which no checkpoint has an intact copy. */
 final class MissingDetails {
@@ -43,7 +38,7 @@ final class MissingDetails {
         point = checkpoint.getCheckpoint().getPoint();
         Set<Long> missingIds = findMissingIds();
         if (!missingIds.isEmpty()) {
-            forEachPartition(partition -> findOwners(partition, missingIds));
+            source.forEachShare(booking -> addOwner(booking, missingIds));
         }
     }
 
@@ -85,7 +80,7 @@ final class MissingDetails {
     private Set<Long> findMissingIds() {
         StateMachine stateMachine = InventoryStateMachine.create();
         ReferencedIds referencedIds = new ReferencedIds(id -> id <= point.position());
-        forEachPartition(partition -> referencedIds.addPartition(partition, stateMachine));
+        source.forEachPartition(partition -> referencedIds.addPartition(partition, stateMachine));
         Set<Long> missingIds = new HashSet<>();
         ByteWriter records = new ByteWriter();
         for (long[] ids = referencedIds.takeIds(READ_BYTES); ids.length > 0; ids = referencedIds.takeIds(READ_BYTES)) {
@@ -100,28 +95,10 @@ final class MissingDetails {
         return missingIds;
     }
 
-    private void findOwners(Partition partition, Set<Long> missingIds) {
-        StoredDeparture departure = new StoredDeparture();
-        BookingDraft booking = new BookingDraft();
-        partition.forEachSegment(segment -> {
-            BookingTable bookings =
-                    departure.bind(segment, 0, FormatVersion.CURRENT).getBookings();
-            bookings.forEachShare(share -> {
-                bookings.read(share, booking);
-                if (booking.getDetailsLength() > 0 && missingIds.contains(booking.getDetailsId())) {
-                    BookingReference reference = new BookingReference(booking.getId(), booking.listReferenceKeys());
-                    ownersById.put(booking.getDetailsId(), new Owner(reference, booking.getDetailsLength()));
-                }
-            });
-        });
-    }
-
-    private void forEachPartition(Consumer<Partition> consumer) {
-        try (Partition partition = new Partition(0)) {
-            for (int partitionNumber = 0; partitionNumber < Partition.COUNT; partitionNumber++) {
-                source.loadPartition(partitionNumber, partition);
-                consumer.accept(partition);
-            }
+    private void addOwner(BookingDraft booking, Set<Long> missingIds) {
+        if (booking.getDetailsLength() > 0 && missingIds.contains(booking.getDetailsId())) {
+            BookingReference reference = new BookingReference(booking.getId(), booking.listReferenceKeys());
+            ownersById.put(booking.getDetailsId(), new Owner(reference, booking.getDetailsLength()));
         }
     }
 }

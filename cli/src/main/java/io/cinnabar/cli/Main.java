@@ -20,6 +20,7 @@ import io.cinnabar.cli.inventory.UpdateCommand;
 import io.cinnabar.cli.logging.LoggingProvider;
 import io.cinnabar.cli.security.CertificateCommand;
 import io.cinnabar.cli.security.TokenCommand;
+import io.cinnabar.cli.server.ArchiveCommand;
 import io.cinnabar.cli.server.BackupCommand;
 import io.cinnabar.cli.server.ForceVoteCommand;
 import io.cinnabar.cli.server.FormatCommand;
@@ -140,6 +141,7 @@ public final class Main {
         subcommands.put("transfer-leader", () -> new TransferLeaderCommand());
         subcommands.put("checkpoint", () -> new CheckpointCommand());
         subcommands.put("backup", () -> new BackupCommand());
+        subcommands.put("archive", () -> new ArchiveCommand());
         subcommands.put("restore", () -> new RestoreCommand());
         subcommands.put("salvage", () -> new SalvageCommand());
         subcommands.put("upgrade", () -> new UpgradeCommand());

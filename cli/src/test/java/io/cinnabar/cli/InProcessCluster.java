@@ -22,13 +22,21 @@ final class InProcessCluster implements AutoCloseable {
     private final List<Server> servers = new ArrayList<>();
 
     InProcessCluster(Path directory, String... formatFlags) throws IOException {
+        this("format", directory, formatFlags);
+    }
+
+    static InProcessCluster restore(Path directory, String... restoreFlags) throws IOException {
+        return new InProcessCluster("restore", directory, restoreFlags);
+    }
+
+    private InProcessCluster(String subcommand, Path directory, String[] formatFlags) throws IOException {
         this.directory = directory;
         int basePort = LoopbackPorts.findFreeRange(REPLICA_COUNT * PORTS_PER_REPLICA);
         String addresses = IntStream.range(0, REPLICA_COUNT)
                 .mapToObj(index -> "127.0.0.1:" + (basePort + index * PORTS_PER_REPLICA))
                 .collect(Collectors.joining(","));
         Invocation.run(Stream.concat(
-                                Stream.of("format", directory.toString(), "--replicas", addresses),
+                                Stream.of(subcommand, directory.toString(), "--replicas", addresses),
                                 Stream.of(formatFlags))
                         .toArray(String[]::new))
                 .assertExitCode(0);

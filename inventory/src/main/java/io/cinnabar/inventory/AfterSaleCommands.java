@@ -68,6 +68,9 @@ final class AfterSaleCommands {
             booking.reset(request.idHigh, request.idLow);
             cause = null;
         }
+        if (cause == null) {
+            workspace.departures.getEvents().emitErasure(booking);
+        }
         return cause;
     }
 

@@ -116,7 +116,7 @@ class EventEmissionTests {
                 emittedTypes.add(event.type());
                 projection.applyEvent(event);
                 event.listDefinitions().forEach(key -> definitionsInUse.put(key.getAttachmentKey(), key));
-            } else if (!reader.isEntryStart()) {
+            } else if (!reader.isEntryStart() && reader.getKey() != InventoryEvent.ERASURE_KEY) {
                 ByteReader content = reader.openContent();
                 assertThat(DefinitionCodec.decode(content).computeHash())
                         .isEqualTo(definitionsInUse.remove(reader.getKey()).definitionHash());

@@ -5,6 +5,7 @@ import io.cinnabar.api.connection.ClientListenerSettings;
 import io.cinnabar.api.endpoint.HttpApi;
 import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.api.metrics.ReplicaMonitor;
+import io.cinnabar.backup.ArchiveSource;
 import io.cinnabar.backup.BackupLinkPurger;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.cluster.ClusterVersion;
@@ -164,13 +165,21 @@ public final class Server implements AutoCloseable {
                     incarnation.join(),
                     storage.directory().getClusterVersion());
             feed = new ChangeFeed(environment, configuration.feed());
+            ArchiveSource archiveSource = new ArchiveSource(
+                    storage,
+                    configuration.cluster().clusterId(),
+                    !security.isTlsEnabled() && !security.hasFormerTokens());
             replica = Replica.start(
                     environment,
                     configuration.settings(),
                     storage,
                     new BackupLinkPurger(configuration.dataDirectory(), background),
-                    feed::register);
+                    registry -> {
+                        feed.register(registry);
+                        archiveSource.register(registry);
+                    });
             closeActions.remove(closeStorage);
+            closeActions.addLast(archiveSource::close);
             closeActions.addLast(feed::close);
             closeActions.addLast(replica::close);
             threads.startTimer(replica::tick, replica::isIdle);

@@ -4,6 +4,7 @@ import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.ArchiveRead;
 import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.InvalidRequest;
@@ -83,6 +84,10 @@ public final class RequestValidator {
             byte[] envelopes, int offset, int index, boolean isCommand, Role role) {
         try {
             Envelope.validate(envelopes, offset, envelopes.length, isCommand);
+            if (!isCommand && Envelope.getSegmentKey(envelopes, offset, 0) == ArchiveRead.SEGMENT_KEY) {
+                ArchiveRead.decodeFrame(envelopes, offset);
+                return role == Role.ADMIN ? null : createForbidden(index, role, Role.ADMIN);
+            }
             if (!isCommand && EventRead.isEventRead(envelopes, offset)) {
                 EventRead.decodeEnvelope(envelopes, offset);
                 return null;

@@ -1,23 +1,64 @@
 package io.cinnabar.cli.server;
 
+import io.cinnabar.backup.ArchiveRestore;
+import io.cinnabar.cli.support.TimeConverter;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.migration.ConvertingBackupReader;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.transport.security.PrivateFiles;
 import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
 /** {@code cinnabar restore}. */
-@Command(name = "restore", description = "Creates a new cluster, with a new id, that starts from a backup.")
+@Command(
+        name = "restore",
+        description = "Creates a new cluster, with a new id, that starts from a backup or an archive.")
 public final class RestoreCommand extends FormatCommand {
-    @Option(names = "--from", paramLabel = "FILE", required = true, description = "The backup.")
-    Path file;
+    @Option(names = "--from", paramLabel = "FILE", description = "The backup.")
+    @Nullable
+    Path backupFile;
+
+    @Option(names = "--archive", paramLabel = "DIRECTORY", description = "The archive, in place of a backup.")
+    @Nullable
+    Path archive;
+
+    @Option(
+            names = "--until",
+            paramLabel = "TIME",
+            converter = TimeConverter.class,
+            description = "Restore what the archive has before this time, such as that of an event. Default: all.")
+    @Nullable
+    Instant endTime;
+
+    @Option(
+            names = "--accept-gap",
+            description = "Restore although the archive lacks later entries, whose erasures are then not applied.")
+    boolean acceptsGap;
+
+    @Option(
+            names = "--keep-credentials",
+            paramLabel = "DIRECTORY",
+            description = "Keep the CA and tokens in this directory of the former cluster. Needs --old-disks-erased.")
+    @Nullable
+    Path formerDirectory;
+
+    @Option(
+            names = "--old-disks-erased",
+            description = "Confirms that a majority of the former replicas can never start again. HTTP clients could"
+                    + " not tell them from the new ones, and both would sell the same seats.")
+    boolean areOldDisksErased;
 
     @Option(
             names = "--no-tls",
@@ -27,6 +68,7 @@ public final class RestoreCommand extends FormatCommand {
     @Mixin
     RetriesOption retries;
 
+    private Path file;
     private boolean dropsTokens;
 
     @Override
@@ -38,10 +80,51 @@ public final class RestoreCommand extends FormatCommand {
                                 .allMatch(ServerSecurity::isLoopback))) {
             throw new ParameterException(spec.commandLine(), "--no-tls needs loopback addresses, and excludes --tls");
         }
+        if ((backupFile == null) == (archive == null) || (archive == null && (endTime != null || acceptsGap))) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "give either --from or --archive; only the latter takes --until and --accept-gap");
+        }
+        if ((formerDirectory != null) != areOldDisksErased || (formerDirectory != null && allowsUnauthenticated)) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--keep-credentials and --old-disks-erased need each other, and exclude --no-tls");
+        }
+        return archive == null ? restoreBackup(Objects.requireNonNull(backupFile)) : restoreArchive(archive);
+    }
+
+    private int restoreArchive(Path archiveDirectory) throws IOException {
+        if (!Files.isDirectory(archiveDirectory)) {
+            throw new IllegalArgumentException("archive=%s is not a directory".formatted(archiveDirectory));
+        }
+        PrivateFiles.openDirectory(directory);
+        try (ScratchDirectory scratch = new ScratchDirectory(directory)) {
+            Path merged = scratch.getPath().resolve("merged.backup");
+            long endMillis = endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli();
+            ArchiveRestore.Outcome outcome =
+                    new ArchiveRestore(archiveDirectory, endMillis, scratch.getPath(), acceptsGap).writeBackup(merged);
+            outcome.gaps().forEach(gap -> spec.commandLine().getErr().println("warning: " + gap));
+            spec.commandLine()
+                    .getOut()
+                    .printf(
+                            "Replayed the archive up to index %d. It ends at %s, and later erasures removed the details of %d bookings.%n",
+                            outcome.header().point().index(),
+                            Instant.ofEpochMilli(outcome.checkedLogTime()),
+                            outcome.erasedCount());
+            return restoreBackup(merged);
+        }
+    }
+
+    private int restoreBackup(Path source) throws IOException {
+        file = source;
         BackupSummary backup = BackupSummary.verifyFile(file);
         ConvertingBackupReader.requireEndedRetries(file, retries.getNowMillis());
         backup.print(spec.commandLine().getOut());
-        if (!backup.unauthenticated() && !allowsUnauthenticated) {
+        if (formerDirectory != null) {
+            requireCredentials(formerDirectory, backup.clusterId());
+            isTlsForced = true;
+            spec.commandLine().getOut().println("The CA and tokens stay. Java clients need the new cluster-id.");
+        } else if (!backup.unauthenticated() && !allowsUnauthenticated) {
             isTlsForced = true;
             spec.commandLine().getOut().println("The new cluster uses TLS and new tokens.");
         }
@@ -59,7 +142,18 @@ public final class RestoreCommand extends FormatCommand {
         return this::writeInitialState;
     }
 
+    private static void requireCredentials(Path clusterDirectory, UUID clusterId) throws IOException {
+        CredentialIssuer former = CredentialIssuer.open(clusterDirectory);
+        if (!former.hasAuthority() || !former.getConfiguration().clusterId().equals(clusterId)) {
+            throw new IllegalArgumentException(
+                    "directory=%s does not have the CA of clusterId=%s".formatted(clusterDirectory, clusterId));
+        }
+    }
+
     private void writeInitialState(int replicaId, FileSystem dataDirectory) throws IOException {
+        if (formerDirectory != null && replicaId == 1) {
+            CredentialIssuer.open(directory).adoptCredentials(formerDirectory);
+        }
         if (dropsTokens) {
             CredentialIssuer.markRestoredReplica(directory, replicaId);
         }

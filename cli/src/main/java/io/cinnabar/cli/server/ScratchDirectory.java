@@ -9,9 +9,9 @@ import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A temporary directory for a training cluster. Its name has the process id, so the next one deletes what a kill has left. */
+/** A temporary directory for a training cluster or a restore. Its name has the process id, so the next one deletes what a kill has left. */
 final class ScratchDirectory implements AutoCloseable {
-    private static final String PREFIX = "cinnabar-standby-";
+    private static final String PREFIX = "cinnabar-scratch-";
     private static final Pattern NAME = Pattern.compile(PREFIX + "(\\d{1,9})-\\d+");
 
     private final Path path;

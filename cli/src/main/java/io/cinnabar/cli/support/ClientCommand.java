@@ -90,16 +90,20 @@ public abstract class ClientCommand implements Callable<Integer> {
     /** Connects on the first call. */
     protected final CinnabarClient getClient() throws IOException {
         if (client == null) {
-            ClientSettings settings = ClientSettings.load(findClientFile());
-            if (timeout != null) {
-                // A wait for the cluster consists of many requests, and may outlast the limit of one.
-                settings = settings.toBuilder()
-                        .requestTimeout(Collections.min(List.of(timeout, CinnabarClient.MAX_RETENTION)))
-                        .build();
-            }
-            client = CinnabarClient.connect(settings);
+            client = CinnabarClient.connect(loadClientSettings());
         }
         return client;
+    }
+
+    protected final ClientSettings loadClientSettings() throws IOException {
+        ClientSettings settings = ClientSettings.load(findClientFile());
+        if (timeout != null) {
+            // A wait for the cluster consists of many requests, and may outlast the limit of one.
+            settings = settings.toBuilder()
+                    .requestTimeout(Collections.min(List.of(timeout, CinnabarClient.MAX_RETENTION)))
+                    .build();
+        }
+        return settings;
     }
 
     protected final PrintWriter getOut() {

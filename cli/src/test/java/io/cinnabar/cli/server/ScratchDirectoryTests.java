@@ -16,7 +16,7 @@ class ScratchDirectoryTests {
     @Test
     void deletesOnlyTheDirectoriesOfEndedProcesses() throws IOException {
         // No process id of Linux is this high.
-        Files.createDirectories(parent.resolve("cinnabar-standby-999999999-1/replica-1"));
+        Files.createDirectories(parent.resolve("cinnabar-scratch-999999999-1/replica-1"));
         Path other = Files.createDirectory(parent.resolve("cinnabar-999999999"));
 
         try (ScratchDirectory first = new ScratchDirectory(parent);

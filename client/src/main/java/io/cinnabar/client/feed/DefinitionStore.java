@@ -4,6 +4,7 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.events.EventBlock;
 import io.cinnabar.protocol.events.EventBlockReader;
 import io.cinnabar.protocol.inventory.DefinitionKey;
+import io.cinnabar.protocol.inventory.InventoryEvent;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -40,7 +41,7 @@ final class DefinitionStore {
     byte @Nullable [] addAttachments(EventBlock block) {
         byte[] definition = null;
         for (EventBlockReader reader = block.openReader(); reader.advance(); ) {
-            if (reader.getKey() != EventBlock.NO_KEY) {
+            if (reader.getKey() != EventBlock.NO_KEY && reader.getKey() != InventoryEvent.ERASURE_KEY) {
                 ByteReader content = reader.openContent();
                 definition = content.readBytes(content.getRemaining());
                 addDefinition(reader.getKey(), definition);

@@ -101,6 +101,17 @@ public final class EventEmitter {
         }
     }
 
+    /** Emits the id of an accepted erasure, so that a restore to an earlier time can apply it. */
+    public void emitErasure(BookingDraft booking) {
+        if (isEnabled) {
+            event.truncate(0);
+            getContext()
+                    .emitAttachment(
+                            InventoryEvent.ERASURE_KEY,
+                            event.writeLong(booking.idHigh).writeLong(booking.idLow));
+        }
+    }
+
     @SuppressWarnings("EnumOrdinal") // The ordinal is the encoding.
     private void beginEvent(EventType type, boolean isAutomatic) {
         event.truncate(0);

@@ -27,6 +27,9 @@ public sealed interface InventoryEvent {
     /** The passing of time caused the event, and not the command that noticed it. */
     int AUTOMATIC_FLAG = 0x80;
 
+    /** The key of the attachment with the booking id of each accepted erasure, also of a booking that has ended. */
+    long ERASURE_KEY = 2;
+
     // The flags of a booking.
     int HELD_FLAG = 1;
     int SALE_TIME_FLAG = 2;

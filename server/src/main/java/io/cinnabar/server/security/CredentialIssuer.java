@@ -105,6 +105,42 @@ public final class CredentialIssuer {
         return clusterDirectory.resolve("replica-" + replicaId).resolve("security");
     }
 
+    /**
+     * Replaces a restored cluster's CA and tokens by those in {@code formerDirectory}, and copies its clients' files with
+     * this cluster's id and addresses. The replicas get new certificates, which name that id.
+     */
+    public void adoptCredentials(Path formerDirectory) throws IOException {
+        for (TokenEntry entry : listTokens()) {
+            Files.delete(resolveClientProperties(entry.name()));
+        }
+        CredentialIssuer former = open(formerDirectory);
+        for (String name : List.of(SecurityFiles.AUTHORITY_CREDENTIAL, REVOKED_TOKENS)) {
+            if (Files.exists(former.authorityDirectory.resolve(name))) {
+                PrivateFiles.writeFile(
+                        authorityDirectory.resolve(name),
+                        SettingsFiles.readText(former.authorityDirectory.resolve(name)));
+            }
+        }
+        writeTokens(former.listTokens());
+        for (int replicaId = 1; replicaId <= configuration.getReplicaCount(); replicaId++) {
+            issueCertificate(replicaId);
+        }
+        PrivateFiles.writeFile(
+                clusterDirectory.resolve(SecurityFiles.CA_CERTIFICATE),
+                SettingsFiles.readText(
+                        resolveSecurityDirectory(clusterDirectory, 1).resolve(SecurityFiles.CA_CERTIFICATE)));
+        for (TokenEntry entry : listTokens()) {
+            Path file = former.resolveClientProperties(entry.name());
+            if (Files.exists(file)) {
+                writeClientProperties(
+                        entry.name(),
+                        SettingsFiles.readProperties(file)
+                                .getProperty("token", "")
+                                .strip());
+            }
+        }
+    }
+
     /** Gives an existing cluster a new CA. Whether it ever ran without TLS is unknown once the former CA is deleted. */
     public void enableTls() throws IOException {
         createAuthority(/* mayFollowPlainCluster= */ true);
@@ -213,12 +249,17 @@ public final class CredentialIssuer {
                         ? TokenFormat.PLAIN_CLUSTER_SUFFIX
                         : "");
         entries.add(new TokenEntry(name, role, TokenEntry.hashToken(token)));
+        Path file = writeClientProperties(name, token);
+        writeTokens(entries);
+        return file;
+    }
+
+    private Path writeClientProperties(String name, String token) throws IOException {
         Path file = resolveClientProperties(name);
         PrivateFiles.writeFile(
                 file,
                 formatClientProperties()
                         + "certificate-authority=%s\ntoken=%s\n".formatted(SecurityFiles.CA_CERTIFICATE, token));
-        writeTokens(entries);
         return file;
     }
 

@@ -1,0 +1,165 @@
+package io.cinnabar.backup;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Extent;
+import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.FileHandle;
+import io.cinnabar.storage.log.EncodedEntries;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments of committed entries in an archive. A segment is never changed once a later one exists, and starts with the
+ * last entry of the one before it unless there is a gap. Confined to one thread.
+ *
+ * <pre>
+ * log-NUMBER-FIRST_INDEX  records of: i32 length, i32 CRC-32C of the rest, i64 first index, i32 count, the entries
+ * </pre>
+ */
+final class ArchiveLog implements AutoCloseable {
+    record Segment(Path file, long number, long firstIndex) {}
+
+    private static final Pattern NAME = Pattern.compile("log-(\\d{10})-(\\d{1,18})");
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int MAX_RECORD_BYTES = 4 * LogEntry.MAX_PAYLOAD_BYTES;
+    private static final long SEGMENT_BYTES = 256 << 20;
+
+    /** Retention deletes whole segments. */
+    private static final long SEGMENT_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+    private final Path directory;
+    private @Nullable FileHandle file;
+    private long fileBytes;
+    private long fileStartTime;
+    private long lastNumber;
+    private @Nullable LogEntry lastEntry;
+
+    /** Finds the last intact entry. A torn record stays, and ends its segment. */
+    ArchiveLog(Path directory) throws IOException {
+        this.directory = directory;
+        for (Segment segment : listSegments(directory).reversed()) {
+            lastNumber = Math.max(lastNumber, segment.number());
+            if (lastEntry == null) {
+                readSegment(segment, entry -> lastEntry = entry);
+            }
+        }
+    }
+
+    /** Returns the segments in the order in which they were written. */
+    static List<Segment> listSegments(Path directory) {
+        return new DiskFileSystem(directory)
+                .listFiles().stream()
+                        .map(NAME::matcher)
+                        .filter(Matcher::matches)
+                        .map(name -> new Segment(
+                                directory.resolve(name.group()),
+                                Long.parseLong(name.group(1)),
+                                Long.parseLong(name.group(2))))
+                        .toList();
+    }
+
+    /** Returns the segments that may have the entry at {@code index} or a later one. */
+    static List<Segment> listSegmentsFrom(Path directory, long index) {
+        List<Segment> segments = listSegments(directory);
+        int firstNeeded = 0;
+        for (int number = 1; number < segments.size(); number++) {
+            firstNeeded = segments.get(number).firstIndex() < index ? number : firstNeeded;
+        }
+        return segments.subList(firstNeeded, segments.size());
+    }
+
+    interface EntryConsumer {
+        void acceptEntry(LogEntry entry) throws IOException;
+    }
+
+    /** Passes the entries up to the first record that is torn or damaged. */
+    static void readSegment(Segment segment, EntryConsumer consumer) throws IOException {
+        try (InputStream input = new BufferedInputStream(Files.newInputStream(segment.file()))) {
+            for (byte[] header; (header = input.readNBytes(HEADER_BYTES)).length == HEADER_BYTES; ) {
+                byte[] body = input.readNBytes(Math.clamp(Bytes.getInt(header, 0), 0, MAX_RECORD_BYTES));
+                if (body.length == 0
+                        || Extent.computeChecksum(body, 0, body.length) != Bytes.getInt(header, Integer.BYTES)) {
+                    return;
+                }
+                ByteReader reader = new ByteReader(body);
+                EncodedEntries entries = new EncodedEntries(
+                        reader.readLong(), reader.readInt(), reader.readBytes(reader.getRemaining()));
+                for (LogEntry entry : entries.decode()) {
+                    consumer.acceptEntry(entry);
+                }
+            }
+        }
+    }
+
+    /** Returns whether both are the same entry of one history. */
+    static boolean isSameEntry(LogEntry entry, LogPoint point) {
+        return entry.index() == point.index() && entry.term() == point.term() && entry.logTime() == point.logTime();
+    }
+
+    @Nullable
+    LogEntry getLastEntry() {
+        return lastEntry;
+    }
+
+    /** Durably appends consecutive entries, which continue the last entry or follow a gap. */
+    void appendEntries(List<LogEntry> entries) {
+        LogEntry previous = lastEntry;
+        boolean isContinued = previous != null && entries.getFirst().index() == previous.index() + 1;
+        List<LogEntry> written = new ArrayList<>(entries);
+        FileHandle target = file;
+        if (target == null
+                || !isContinued
+                || fileBytes >= SEGMENT_BYTES
+                || entries.getFirst().logTime() - fileStartTime >= SEGMENT_MILLIS) {
+            if (isContinued) {
+                written.addFirst(previous);
+            }
+            target = createSegment(written.getFirst());
+        }
+        ByteWriter record = new ByteWriter(
+                64 + written.stream().mapToInt(LogEntry::getEncodedLength).sum());
+        record.reserve(HEADER_BYTES);
+        record.writeLong(written.getFirst().index()).writeInt(written.size());
+        written.forEach(entry -> entry.encode(record));
+        int length = record.getLength() - HEADER_BYTES;
+        Bytes.putInt(record.getArray(), 0, length);
+        Bytes.putInt(record.getArray(), Integer.BYTES, Extent.computeChecksum(record.getArray(), HEADER_BYTES, length));
+        target.write(fileBytes, record.getArray(), 0, record.getLength());
+        target.sync();
+        fileBytes += record.getLength();
+        lastEntry = entries.getLast();
+    }
+
+    @Override
+    public void close() {
+        if (file != null) {
+            file.close();
+            file = null;
+        }
+    }
+
+    private FileHandle createSegment(LogEntry first) {
+        close();
+        DiskFileSystem files = new DiskFileSystem(directory);
+        FileHandle created = files.create(String.format(Locale.ROOT, "log-%010d-%d", ++lastNumber, first.index()));
+        file = created;
+        files.syncDirectory();
+        fileBytes = 0;
+        fileStartTime = first.logTime();
+        return created;
+    }
+}

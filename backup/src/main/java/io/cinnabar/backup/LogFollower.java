@@ -1,0 +1,129 @@
+package io.cinnabar.backup;
+
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.CinnabarException;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.admin.ArchiveRead;
+import io.cinnabar.storage.LogEntry;
+import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.log.EncodedEntries;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies the committed log into an archive, from whichever replica has the next entries. Confined to one thread. */
+final class LogFollower {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogFollower.class);
+    private static final long POLL_MILLIS = 50;
+    private static final long READ_TIMEOUT_MILLIS = 5000;
+
+    /** Sweeps extend even an idle log several times a second, so a replica without a new entry may be cut off. */
+    private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** A replica that has the missing entries may only be restarting. */
+    private static final long GAP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private record Page(long firstIndex, long lastIndex, List<LogEntry> entries) {}
+
+    private final CinnabarClient client;
+    private final ArchiveLog log;
+    private final int replicaCount;
+
+    // Since the last progress: the replicas whose logs start after the archive's end, or contradict it.
+    private final Set<Integer> discardingIds = new HashSet<>();
+    private final Set<Integer> contradictingIds = new HashSet<>();
+
+    private int replicaId = 1;
+    private long progressNanos = System.nanoTime();
+    private long switchNanos = progressNanos;
+
+    LogFollower(CinnabarClient client, ArchiveLog log, int replicaCount) {
+        this.client = client;
+        this.log = log;
+        this.replicaCount = replicaCount;
+    }
+
+    /** Appends the next entries, or waits briefly if there are none. Returns them. */
+    List<LogEntry> copyNextEntries() throws IOException, InterruptedException {
+        LogEntry last = log.getLastEntry();
+        Page page = readPage(last == null ? 0 : last.index());
+        List<LogEntry> entries = page == null ? List.of() : selectEntries(page, last);
+        long nowNanos = System.nanoTime();
+        if (!entries.isEmpty()) {
+            log.appendEntries(entries);
+            discardingIds.clear();
+            contradictingIds.clear();
+            progressNanos = nowNanos;
+            switchNanos = nowNanos;
+        } else if (page == null || nowNanos - switchNanos > MAX_IDLE_NANOS || discardingIds.contains(replicaId)) {
+            replicaId = replicaId % replicaCount + 1;
+            switchNanos = nowNanos;
+        }
+        if (page == null || entries.isEmpty() || entries.getLast().index() >= page.lastIndex()) {
+            Thread.sleep(POLL_MILLIS);
+        }
+        return entries;
+    }
+
+    /** {@code page} was read from {@code last} on, which shows whether it has the same history. */
+    private List<LogEntry> selectEntries(Page page, @Nullable LogEntry last) throws IOException, InterruptedException {
+        if (last != null && !page.entries().isEmpty()) {
+            if (ArchiveLog.isSameEntry(
+                    page.entries().getFirst(), new LogPoint(last.index(), last.term(), last.logTime(), 0))) {
+                return page.entries().subList(1, page.entries().size());
+            }
+            contradictingIds.add(replicaId);
+            if (2 * contradictingIds.size() > replicaCount) {
+                throw new IOException(
+                        "the cluster's entry at index=%d is not the archive's, as after a forced vote; use a new directory"
+                                .formatted(last.index()));
+            }
+            return List.of();
+        }
+        if (last != null) {
+            if (page.firstIndex() <= last.index()) {
+                return List.of();
+            }
+            discardingIds.add(replicaId);
+            if (discardingIds.size() < replicaCount
+                    && (2 * discardingIds.size() < replicaCount
+                            || System.nanoTime() - progressNanos < GAP_TIMEOUT_NANOS)) {
+                return List.of();
+            }
+        }
+        Page newest = readPage(page.lastIndex());
+        if (newest != null && !newest.entries().isEmpty() && last != null) {
+            LOGGER.error(
+                    "the replicas have discarded the log after index={}, so the archive has a gap up to index={}",
+                    last.index(),
+                    page.lastIndex());
+        }
+        return newest == null ? List.of() : newest.entries();
+    }
+
+    private @Nullable Page readPage(long fromIndex) throws InterruptedException {
+        try {
+            ByteReader result = client.submitTo(replicaId, new ArchiveRead(ArchiveRead.Kind.LOG, 0, fromIndex))
+                    .get(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+            return new Page(
+                    result.readLong(),
+                    result.readLong(),
+                    new EncodedEntries(fromIndex, result.readInt(), result.readSizedBytes()).decode());
+        } catch (ExecutionException e) {
+            if (!CinnabarException.isTransient(e.getCause())) {
+                throw new CompletionException(e.getCause());
+            }
+            return null;
+        } catch (TimeoutException e) {
+            return null;
+        }
+    }
+}
