@@ -7,7 +7,6 @@ import io.cinnabar.backup.BackupReader;
 import io.cinnabar.backup.MergedLog;
 import io.cinnabar.backup.Salvage;
 import io.cinnabar.backup.StoppedDirectories;
-import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.details.MemoryDetailsStore;
@@ -166,9 +165,7 @@ class RandomSalvageTests {
                 if (entry.type() == EntryType.SWEEP) {
                     engine.sweep(SweepEntry.getPartitionNumber(entry.payload()), entry.logTime());
                 } else if (entry.type() == EntryType.COMMANDS) {
-                    CommandBatch.forEachCommand(
-                            entry.payload(),
-                            (array, offset) -> engine.executeCommand(array, offset, entry.logTime(), new ByteWriter()));
+                    engine.executeBatch(entry.payload(), entry.logTime(), (_, _, _) -> {});
                 }
             }
             assertThat(header.point().position()).isEqualTo(engine.getPosition() + erasureCount);
