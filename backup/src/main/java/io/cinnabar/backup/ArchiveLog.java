@@ -89,7 +89,9 @@ final class ArchiveLog implements AutoCloseable {
     /** Passes the entries up to the first record that is torn or damaged. */
     static void readSegment(Segment segment, EntryConsumer consumer) throws IOException {
         try (InputStream input = new BufferedInputStream(Files.newInputStream(segment.file()))) {
-            for (byte[] header; (header = input.readNBytes(HEADER_BYTES)).length == HEADER_BYTES; ) {
+            for (byte[] header = input.readNBytes(HEADER_BYTES);
+                    header.length == HEADER_BYTES;
+                    header = input.readNBytes(HEADER_BYTES)) {
                 byte[] body = input.readNBytes(Math.clamp(Bytes.getInt(header, 0), 0, MAX_RECORD_BYTES));
                 if (body.length == 0
                         || Extent.computeChecksum(body, 0, body.length) != Bytes.getInt(header, Integer.BYTES)) {

@@ -36,16 +36,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ArchiveRestore {
     /**
+     * What a restore has reached.
+     *
      * @param checkedLogTime the archive's end, up to which erasures are applied
      * @param erasedCount the bookings whose details were erased after the restored time
      * @param gaps the ranges after the restored time whose erasures are unknown
      */
     public record Outcome(BackupHeader header, long checkedLogTime, int erasedCount, List<String> gaps) {}
 
+    /** The entries before both this index and this log time are restored. */
+    public record End(long index, long logTime) {
+        public static final End NONE = new End(Long.MAX_VALUE, Long.MAX_VALUE);
+
+        boolean includesEntry(long entryIndex, long entryLogTime) {
+            return entryIndex < index && entryLogTime < logTime;
+        }
+    }
+
     private static final BackupProgress NO_PROGRESS = (_, _) -> {};
 
     private final ArchiveDirectory archive;
-    private final long endTime;
+    private final End end;
     private final Path workDirectory;
     private final boolean acceptsGaps;
     private final Set<BookingId> erasedIds = new HashSet<>();
@@ -54,13 +65,10 @@ public final class ArchiveRestore {
     private long checkedLogTime;
     private int loadCount;
 
-    /**
-     * @param endTime the entries before this log time are restored; {@code Long.MAX_VALUE} for all
-     * @param workDirectory empty, and deleted by the caller
-     */
-    public ArchiveRestore(Path archive, long endTime, Path workDirectory, boolean acceptsGaps) {
+    /** {@code workDirectory} is empty, and is deleted by the caller. */
+    public ArchiveRestore(Path archive, End end, Path workDirectory, boolean acceptsGaps) {
         this.archive = new ArchiveDirectory(archive);
-        this.endTime = endTime;
+        this.end = end;
         this.workDirectory = workDirectory;
         this.acceptsGaps = acceptsGaps;
     }
@@ -70,7 +78,7 @@ public final class ArchiveRestore {
         long syncedIndex = archive.readSyncedIndex();
         List<ArchiveDirectory.Base> bases = archive.listBases();
         ArchiveDirectory.Base base = bases.reversed().stream()
-                .filter(candidate -> candidate.logTime() < endTime)
+                .filter(candidate -> end.includesEntry(candidate.index(), candidate.logTime()))
                 .findFirst()
                 .orElseThrow(() -> new IOException(
                         bases.isEmpty()
@@ -108,7 +116,7 @@ public final class ArchiveRestore {
                 recordGap(reached);
             }
             if (restored == null) {
-                if (endTime != Long.MAX_VALUE) {
+                if (!end.equals(End.NONE)) {
                     throw new IOException("the archive's log reaches only %s, which is before the requested time"
                             .formatted(Instant.ofEpochMilli(reached.logTime())));
                 }
@@ -138,7 +146,7 @@ public final class ArchiveRestore {
         if (entry.index() != point.index() + 1) {
             return;
         }
-        if (restored == null && entry.logTime() >= endTime) {
+        if (restored == null && !end.includesEntry(entry.index(), entry.logTime())) {
             restored = loaded.writeBackup(file);
         }
         if (restored == null) {

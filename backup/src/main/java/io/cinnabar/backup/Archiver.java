@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 /** Keeps a directory restorable to any recent time: follows the log, takes base backups, and deletes what has expired. */
 public final class Archiver {
     /**
+     * What an archive keeps.
+     *
      * @param retention nothing older is kept, except the newest base and the log after it
      * @param baseInterval the most time between bases
      */

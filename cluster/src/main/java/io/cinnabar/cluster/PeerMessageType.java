@@ -28,6 +28,6 @@ public enum PeerMessageType {
     SITE_REPORT,
     /** Asks for events of the change feed. */
     EVENT_REQUEST,
-    /** Answers {@link #EVENT_REQUEST}, on a bulk lane. */
+    /** Answers {@link #EVENT_REQUEST}. */
     EVENT_RESPONSE
 }

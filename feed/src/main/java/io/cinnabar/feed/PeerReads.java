@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * EVENT_REQUEST   i64 request id, the body of an {@link EventRead}; on the control lane
- * EVENT_RESPONSE  i64 request id, an {@link EventReadResult}; on a bulk lane
+ * EVENT_RESPONSE  i64 request id, an {@link EventReadResult}; on a bulk lane unless it is small
  * </pre>
  */
 final class PeerReads {
@@ -58,6 +58,9 @@ final class PeerReads {
             remainingPeerIds = new ArrayDeque<>(peerIds);
         }
     }
+
+    /** A status or a cursor must not wait behind a transfer. */
+    private static final int MAX_CONTROL_BYTES = 4096;
 
     private final ReplicaEnvironment environment;
 
@@ -149,10 +152,17 @@ final class PeerReads {
     }
 
     private void sendResponse(int peerId, long requestId, EventReadResult result) {
-        ByteWriter message = new ByteWriter(3 + Long.BYTES + result.block().getEncodedLength())
-                .writeByte(PeerMessageRouter.ROUTED_BULK_MARKER)
-                .writeEnum(PeerMessageType.EVENT_RESPONSE)
-                .writeLong(requestId);
-        environment.transport().sendBulk(peerId, 0, result.write(message).finish());
+        int blockBytes = result.block().getEncodedLength();
+        ByteWriter message = new ByteWriter(3 + Long.BYTES + blockBytes);
+        boolean isBulk = blockBytes > MAX_CONTROL_BYTES;
+        if (isBulk) {
+            message.writeByte(PeerMessageRouter.ROUTED_BULK_MARKER);
+        }
+        result.write(message.writeEnum(PeerMessageType.EVENT_RESPONSE).writeLong(requestId));
+        if (isBulk) {
+            environment.transport().sendBulk(peerId, 0, message.finish());
+        } else {
+            environment.transport().sendControl(peerId, message.finish());
+        }
     }
 }

@@ -68,7 +68,7 @@ public final class RestoreCommand extends FormatCommand {
     @Mixin
     RetriesOption retries;
 
-    private Path file;
+    private @Nullable Path file;
     private boolean dropsTokens;
 
     @Override
@@ -100,9 +100,11 @@ public final class RestoreCommand extends FormatCommand {
         PrivateFiles.openDirectory(directory);
         try (ScratchDirectory scratch = new ScratchDirectory(directory)) {
             Path merged = scratch.getPath().resolve("merged.backup");
-            long endMillis = endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli();
+            ArchiveRestore.End end = endTime == null
+                    ? ArchiveRestore.End.NONE
+                    : new ArchiveRestore.End(Long.MAX_VALUE, endTime.toEpochMilli());
             ArchiveRestore.Outcome outcome =
-                    new ArchiveRestore(archiveDirectory, endMillis, scratch.getPath(), acceptsGap).writeBackup(merged);
+                    new ArchiveRestore(archiveDirectory, end, scratch.getPath(), acceptsGap).writeBackup(merged);
             outcome.gaps().forEach(gap -> spec.commandLine().getErr().println("warning: " + gap));
             spec.commandLine()
                     .getOut()
@@ -117,8 +119,8 @@ public final class RestoreCommand extends FormatCommand {
 
     private int restoreBackup(Path source) throws IOException {
         file = source;
-        BackupSummary backup = BackupSummary.verifyFile(file);
-        ConvertingBackupReader.requireEndedRetries(file, retries.getNowMillis());
+        BackupSummary backup = BackupSummary.verifyFile(source);
+        ConvertingBackupReader.requireEndedRetries(source, retries.getNowMillis());
         backup.print(spec.commandLine().getOut());
         if (formerDirectory != null) {
             requireCredentials(formerDirectory, backup.clusterId());
@@ -158,7 +160,7 @@ public final class RestoreCommand extends FormatCommand {
             CredentialIssuer.markRestoredReplica(directory, replicaId);
         }
         try (ByteProgressBar progress = new ByteProgressBar("Replica " + replicaId)) {
-            ConvertingBackupReader.restore(file, dataDirectory, progress);
+            ConvertingBackupReader.restore(Objects.requireNonNull(file), dataDirectory, progress);
         }
     }
 }

@@ -32,13 +32,17 @@ public record FaultRun(Duration duration, long seed, int requestsPerSecond, Cons
         Findings findings = new Findings();
         try (FaultCluster cluster =
                 new FaultCluster(options.withStartArguments(FaultCluster.SMALL_LOG_ARGUMENTS), findings, eventLog)) {
-            try {
+            try (ArchiveCheck archive = new ArchiveCheck(
+                    cluster.getClientSettings(), cluster.getProcesses().getDirectory(), findings)) {
                 cluster.recoverAll();
                 runLoad(
                         cluster.getClientSettings(),
                         cluster.getMonitor(),
                         findings,
                         load -> createFaultStep(cluster, options.sites(), load, findings));
+                if (findings.getViolations().isEmpty()) {
+                    archive.checkRestore();
+                }
             } catch (Polling.NoProgressException e) {
                 reportStall(e, cluster.getMonitor(), findings);
             }
