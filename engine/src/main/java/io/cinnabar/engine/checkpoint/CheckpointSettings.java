@@ -1,11 +1,12 @@
 package io.cinnabar.engine.checkpoint;
 
+import io.cinnabar.storage.LogPoint;
 import java.time.Duration;
 
 /**
  * The pacing of checkpoints, garbage collection, loading and scrubbing.
  *
- * @param writeBytesPerSecond the rate of a checkpoint that is not urgent, and of a purge
+ * @param writeBytesPerSecond the highest rate of a checkpoint that is not urgent, and of a purge
  * @param startDelay the wait before a checkpoint that is not urgent
  * @param maxDuration a checkpoint is urgent while it would otherwise take longer
  * @param loadTaskCount the concurrent tasks that load images
@@ -38,6 +39,9 @@ public record CheckpointSettings(
     /** The difference between the start delays of replicas with consecutive ids, as a fraction of maxDuration. */
     private static final int STAGGER_DIVISOR = 100;
 
+    private static final int PEAK_COMMANDS_PER_SECOND = 250_000;
+    private static final int MAX_SLOWDOWN = 4;
+
     public CheckpointSettings {
         requirePositive("writeBytesPerSecond", writeBytesPerSecond);
         requirePositive("maxDuration", maxDuration.toNanos());
@@ -55,6 +59,17 @@ public record CheckpointSettings(
                 loadTaskCount,
                 scrubBytesPerSecond,
                 scrubInterval);
+    }
+
+    /**
+     * Returns the rate of the checkpoint at {@code point}, which follows that at {@code base}. Above the peak rate of
+     * commands, checkpoints would follow each other without pause, and write more than the log. Slower ones omit markers,
+     * and write each line less often. See journal/peak-throughput.md.
+     */
+    long computeWriteRate(LogPoint base, LogPoint point) {
+        double seconds = Math.max(1, (point.logTime() - base.logTime()) / 1000.0);
+        double loadFactor = (point.position() - base.position()) / seconds / PEAK_COMMANDS_PER_SECOND;
+        return (long) Math.ceil(writeBytesPerSecond / Math.clamp(loadFactor * loadFactor, 1, MAX_SLOWDOWN));
     }
 
     private static void requirePositive(String name, long value) {

@@ -179,7 +179,7 @@ public final class Checkpointer {
     }
 
     /** What the steps of one checkpoint share. */
-    private record Job(CheckpointWriter writer, ImageWriter images, DetailsScan scan) {}
+    private record Job(CheckpointWriter writer, ImageWriter images, DetailsScan scan, long bytesPerSecond) {}
 
     /** One checkpoint. Its fields are confined to core; the methods passed to {@link #submit} run in the background. */
     private final class Run {
@@ -215,7 +215,7 @@ public final class Checkpointer {
             if (snapshot.isClosed() && !isStepRunning) {
                 end();
             } else if (job != null) {
-                bucket.refill(nowNanos, settings.writeBytesPerSecond());
+                bucket.refill(nowNanos, isDiskSpaceLow ? settings.writeBytesPerSecond() : job.bytesPerSecond);
                 startStep(job);
             }
         }
@@ -262,7 +262,8 @@ public final class Checkpointer {
                                 unscannedPartitions.add(number);
                             }
                         });
-                return () -> onPrepared(new Job(writer, images, scan));
+                long bytesPerSecond = settings.computeWriteRate(base.getPoint(), point);
+                return () -> onPrepared(new Job(writer, images, scan, bytesPerSecond));
             }
         }
 
