@@ -112,9 +112,9 @@ public record EngineSettings(
                 maxReadResultBytes);
     }
 
-    /** Returns a number of requests in flight at which every worker is active. */
-    public long getBacklogRequestCount() {
-        return (long) BACKLOG_FACTOR * workerCount * requestsPerWorker;
+    /** Returns a number of requests in flight at which {@code activeCount} workers are active, on any machine. */
+    public long countRequestsForWorkers(int activeCount) {
+        return (long) BACKLOG_FACTOR * activeCount * requestsPerWorker;
     }
 
     /**

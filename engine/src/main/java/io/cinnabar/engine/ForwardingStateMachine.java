@@ -49,6 +49,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean isLargeRead(byte[] array, int offset) {
+        return delegate.isLargeRead(array, offset);
+    }
+
+    @Override
     public boolean isScan(byte[] array, int offset) {
         return delegate.isScan(array, offset);
     }

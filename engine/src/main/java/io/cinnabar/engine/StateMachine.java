@@ -59,6 +59,11 @@ public interface StateMachine {
         return false;
     }
 
+    /** Returns whether a valid read can take as long as hundreds of commands, so that other requests need another worker. */
+    default boolean isLargeRead(byte[] array, int offset) {
+        return false;
+    }
+
     /**
      * Returns whether a valid read asks for a {@link io.cinnabar.protocol.ScanPage}. It is executed once for each segment
      * of a snapshot, in the background, and cannot read details.

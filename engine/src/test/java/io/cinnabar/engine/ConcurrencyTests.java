@@ -123,6 +123,31 @@ final class ConcurrencyTests {
     }
 
     @Test
+    void aLargeReadDoesNotDelayACommandOnAnotherPartition() {
+        engine = new Engine(
+                () -> new ForwardingStateMachine(new ChaoticMachine(_ -> {})) {
+                    @Override
+                    public boolean isLargeRead(byte[] array, int offset) {
+                        return true;
+                    }
+
+                    @Override
+                    public void executeRead(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+                        blockIfTagged(BLOCKING_TAG);
+                    }
+                },
+                EngineSettings.DEFAULT.withScheduler(SchedulerKind.CHAIN, WORKER_COUNT),
+                runner.getExecutors());
+        runner.runOnCore(() -> {
+            engine.start(LogPoint.ORIGIN, FormatVersion.CURRENT, details);
+            engine.dispatchReads(ChaoticMachine.encodeRead(1), 0, 1, _ -> {});
+        });
+        blocked.join();
+
+        assertThat(dispatch(encodeCommand(0, 2))).succeedsWithin(Duration.ofSeconds(10));
+    }
+
+    @Test
     void anotherWorkerTakesTheGroupsOfOneThatHasLostItsProcessor() {
         startEngine(SchedulerKind.CHAIN, tag -> {});
         runner.getExecutors().workers().getFirst().execute(() -> blockIfTagged(BLOCKING_TAG));

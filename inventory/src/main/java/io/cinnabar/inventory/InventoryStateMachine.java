@@ -66,6 +66,11 @@ public final class InventoryStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean isLargeRead(byte[] array, int offset) {
+        return Opcode.fromCode(array[Envelope.getReadBodyOffset(array, offset)]) == Opcode.GET_MANIFEST;
+    }
+
+    @Override
     public boolean isScan(byte[] array, int offset) {
         return Opcode.fromCode(array[Envelope.getReadBodyOffset(array, offset)]).isScan();
     }

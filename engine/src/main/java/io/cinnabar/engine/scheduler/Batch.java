@@ -76,6 +76,7 @@ final class Batch {
     private long[] words;
     private int accessCount;
     private int envelopeBytes;
+    private int largeReadCount;
     private CallerRuns callers = CallerRuns.NONE;
     private @Nullable DeferredRead eventRead;
 
@@ -176,6 +177,11 @@ final class Batch {
         return (long) slot << Integer.SIZE | access;
     }
 
+    /** Includes a scan. */
+    int getLargeReadCount() {
+        return largeReadCount;
+    }
+
     int getAccessCount() {
         return accessCount;
     }
@@ -273,6 +279,9 @@ final class Batch {
                 }
             }
             endOperation(operation, index, isEventRead || (isScan && hasScan) ? NO_ENVELOPE : offset);
+            if (isScan ? !hasScan : classifier != null && !isEventRead && classifier.isLargeRead(array, offset)) {
+                largeReadCount++;
+            }
             hasScan |= isScan;
             offset += Envelope.getLength(array, offset);
         }

@@ -65,7 +65,8 @@ final class ChainPool {
             activeCount = settings.computeActiveWorkerCount(inFlightCount);
             add(operations, 0, newOperations);
         }
-        wakeWorkers(queuedCount / minShare);
+        // The worker that is awake may be executing a large read.
+        wakeWorkers(Math.max(queuedCount / minShare, hasSeveralActive() ? 1 : 0));
     }
 
     /** Queues the operations from {@code firstIndex} on. */

@@ -290,9 +290,13 @@ public final class Dispatcher {
         }
     }
 
-    /** Captures take far longer than requests, and delay all later ones, so they get every worker. */
+    /** Captures delay all later requests, so they get every worker. Each large read gets one, and leaves one to the rest. */
     private long getLoad(Batch batch) {
-        return batch.kind == Batch.Kind.CAPTURE ? settings.getBacklogRequestCount() : batch.count;
+        if (batch.kind == Batch.Kind.CAPTURE) {
+            return settings.countRequestsForWorkers(settings.workerCount());
+        }
+        int largeReadCount = batch.getLargeReadCount();
+        return batch.count + (largeReadCount == 0 ? 0 : settings.countRequestsForWorkers(largeReadCount + 1));
     }
 
     /** Thread-safe. */
