@@ -1,5 +1,10 @@
 package io.cinnabar.cli;
 
+import io.cinnabar.cluster.ClusterVersion;
+import io.cinnabar.protocol.SoftwareVersion;
+import io.cinnabar.engine.partition.SegmentScan;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.StateMachine;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -85,6 +90,30 @@ class ArchitectureTests {
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(Raft.class)
+                .check(CLASSES);
+    }
+
+    @Test
+    void stateMachineAndSegmentScanAreIndependent() {
+        noClasses().that().belongToAnyOf(StateMachine.class).should().dependOnClassesThat().belongToAnyOf(SegmentScan.class).check(CLASSES);
+        noClasses().that().belongToAnyOf(SegmentScan.class).should().dependOnClassesThat().belongToAnyOf(StateMachine.class).check(CLASSES);
+    }
+
+    /** A replica writes the version of its cluster, and consensus does not depend on either. */
+    @Test
+    void replicationDoesNotUseTheVersionOfTheRelease() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("replica", "recovery", "consensus"))
+                .should()
+                .accessField(FormatVersion.class, "CURRENT")
+                .check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("consensus"))
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(SoftwareVersion.class, ClusterVersion.class)
                 .check(CLASSES);
     }
 

@@ -63,7 +63,7 @@ public final class Simulation {
                 context.drawElement(REPLICA_COUNTS),
                 () -> MachineProfile.draw(context),
                 hasUpgrade ? RollingUpgrade.OLD_RELEASE : SoftwareVersion.FORMAT_VERSIONS)) {
-            if (!hasUpgrade && seed % SITES_SEED_PERIOD == SITES_SEED_PERIOD - 1) {
+            if (seed % SITES_SEED_PERIOD == SITES_SEED_PERIOD - 1) {
                 cluster.drawSites();
             }
             runCluster(cluster, hasUpgrade);

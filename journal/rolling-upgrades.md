@@ -1,0 +1,38 @@
+# Rolling upgrades
+
+Every format change needed all replicas stopped: hellos demanded an equal version, entries were stamped with the binary's version, and a start
+raised the directory's.
+
+## Where the cluster version lives
+
+| Option | Problem |
+|---|---|
+| A `CLUSTER_VERSION` entry; the leader refuses old stamps after it | The leader must know the version at the end of its log, although it may have skipped the entry and have no state. So skip points, `metadata`, transfers and truncation must all carry it. A replica that goes back after reporting support needs a further rule, and so does a concurrent change of membership. |
+| That entry, and execution by the state's version instead of the stamp | Nothing is sent twice, but an entry no longer names its rules, and every reader of a log or archive needs the state's version. |
+| The leader rewrites old stamps | Followers already hold shared payloads by origin and sequence, so their bytes would differ. |
+| **A durable minimum on each replica, which spreads with hellos** | Chosen. One synced write on a network thread, once for each upgrade. |
+
+The version is that of the `identity` file. A hello has it and the release's last version, and is repeated ahead of the next message when it
+rises. The receiver stores a higher version before it handles that message, or closes the connection if its release lacks it.
+
+So a replica's version is at least that of anything it holds. A leader appends only entries of its own version, so versions never fall along a
+log. An old release can neither open a raised directory nor hear from a raised peer, so it acknowledges no new entry. `finalize` raises any one
+replica, and needs no log entry, no leader and no recovery after a crash. Its check that all replicas run the new release protects only availability: a race with a
+downgrade is a partition until that replica is upgraded again.
+
+Consensus is unchanged, and there is no `ClusterState`: a membership must be tied to an index, and this version need not be. `LogHistory` may go on
+assuming that a `MEMBERSHIP` entry begins a term.
+
+## Limits
+
+- Reads follow a replica's version, which rises some milliseconds before the first command of that version commits.
+- A replica whose disk has no space for the `identity` file refuses raised peers until it has.
+- A directory that lost `identity` starts at the release's first version, and rises with its checkpoint, its entries or its first peer.
+
+## Tests, and what they found
+
+`RollingUpgradeIT` compiles a second release from four source files. It takes 65 s on 8 busy cores. It found that the connection refused
+the version as an invalid replica id; the simulator calls the replica directly and could not.
+
+`verify simulate --upgrade` mixes versions 6 and 7, finalizes without any check, and goes back afterwards. 1,500 seeds pass. The first long run filled
+the heap, because two simulated replicas answered each other's refused hellos without end.
