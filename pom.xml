@@ -19,6 +19,7 @@
     <module>cluster</module>
     <module>storage</module>
     <module>consensus</module>
+    <module>image</module>
     <module>engine</module>
     <module>recovery</module>
     <module>inventory</module>

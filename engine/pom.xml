@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.cinnabar</groupId>
+      <artifactId>cinnabar-image</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cinnabar</groupId>
       <artifactId>cinnabar-storage</artifactId>
       <version>${project.version}</version>
     </dependency>

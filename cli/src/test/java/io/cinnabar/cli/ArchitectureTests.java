@@ -1,16 +1,16 @@
 package io.cinnabar.cli;
 
-import io.cinnabar.cluster.ClusterVersion;
-import io.cinnabar.protocol.SoftwareVersion;
-import io.cinnabar.engine.partition.SegmentScan;
-import io.cinnabar.engine.FormatVersion;
-import io.cinnabar.engine.StateMachine;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.consensus.Raft;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.partition.SegmentScan;
+import io.cinnabar.protocol.SoftwareVersion;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -95,8 +95,20 @@ class ArchitectureTests {
 
     @Test
     void stateMachineAndSegmentScanAreIndependent() {
-        noClasses().that().belongToAnyOf(StateMachine.class).should().dependOnClassesThat().belongToAnyOf(SegmentScan.class).check(CLASSES);
-        noClasses().that().belongToAnyOf(SegmentScan.class).should().dependOnClassesThat().belongToAnyOf(StateMachine.class).check(CLASSES);
+        noClasses()
+                .that()
+                .belongToAnyOf(StateMachine.class)
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(SegmentScan.class)
+                .check(CLASSES);
+        noClasses()
+                .that()
+                .belongToAnyOf(SegmentScan.class)
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(StateMachine.class)
+                .check(CLASSES);
     }
 
     /** A replica writes the version of its cluster, and consensus does not depend on either. */

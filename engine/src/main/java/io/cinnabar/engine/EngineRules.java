@@ -1,5 +1,6 @@
 package io.cinnabar.engine;
 
+import io.cinnabar.engine.image.ImageRules;
 import java.util.stream.IntStream;
 
 /**
@@ -7,8 +8,6 @@ import java.util.stream.IntStream;
  *
  * @param hasPackedDeadlines a deadline field also has an extra retention and a lookup flag
  * @param checksStoredResults the result policy can refuse a stored result with an equal fingerprint
- * @param hasImageReserve a full image keeps a reserve, and counts only the free blocks that fit an allocation
- * @param restoresImageReserve an exhausted image merges and reuses its free blocks, and admits retirements
  * @param convertsResults long-lived results of earlier versions get the retention that the result policy states
  * @param storesFingerprintExtensions a result is stored with all 64 bits of a fingerprint that has them
  * @param recordsEvents changes emit events, and a state machine stores the caller's name
@@ -22,7 +21,8 @@ public record EngineRules(
         boolean convertsResults,
         boolean storesFingerprintExtensions,
         boolean recordsEvents,
-        boolean hasTimedIds) {
+        boolean hasTimedIds)
+        implements ImageRules {
     private static final EngineRules[] BY_VERSION = IntStream.rangeClosed(FormatVersion.V1, FormatVersion.CURRENT)
             .mapToObj(EngineRules::resolveRules)
             .toArray(EngineRules[]::new);

@@ -1,7 +1,5 @@
 package io.cinnabar.engine.image;
 
-import io.cinnabar.engine.EngineRules;
-import io.cinnabar.engine.FormatVersion;
 import java.util.Objects;
 import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
@@ -26,7 +24,7 @@ public final class Image {
     /** The bytes at offset 0 that belong to the owner of the image. */
     public static final int HEADER_BYTES = LINE_BYTES;
 
-    /** Entries of {@link FormatVersion#V3} that passed this length stopped the release that wrote them. */
+    /** Entries of format version 3 that passed this length stopped the release that wrote them. */
     private static final int THIRD_MAX_LENGTH = Integer.MAX_VALUE & -(1 << 22);
 
     private static final int FULL_LENGTH = THIRD_MAX_LENGTH - (256 << 20);
@@ -94,15 +92,15 @@ public final class Image {
     }
 
     /** Is {@link #isFull} for a block of {@code byteCount} bytes. Smaller free blocks are no room. */
-    public boolean isFullFor(int byteCount, EngineRules rules) {
+    public boolean isFullFor(int byteCount, ImageRules rules) {
         return isFull() || (length >= FULL_LENGTH && rules.hasImageReserve() && !hasFreeBlock(byteCount));
     }
 
     /**
      * Returns whether the reserve of a full image is used up, so that commands must be refused. The length never
-     * decreases, so from {@link FormatVersion#V5} free blocks restore the reserve.
+     * decreases, so from format version 5 free blocks restore the reserve.
      */
-    public boolean isExhausted(EngineRules rules) {
+    public boolean isExhausted(ImageRules rules) {
         if (length <= (rules.hasImageReserve() ? EXHAUSTED_LENGTH : THIRD_MAX_LENGTH)) {
             return false;
         }
@@ -111,7 +109,7 @@ public final class Image {
     }
 
     /** Returns whether an {@link #isExhausted exhausted} image still admits administrative commands that add no content. */
-    public boolean hasCapacityForRetirement(EngineRules rules) {
+    public boolean hasCapacityForRetirement(ImageRules rules) {
         return rules.restoresImageReserve() && length <= MAX_RETIREMENT_LENGTH;
     }
 
@@ -119,7 +117,7 @@ public final class Image {
      * Merges the adjacent free blocks of an {@link #isExhausted exhausted} image. That visits every free block, so only a
      * sweep repeats it after a small change.
      */
-    public void mergeFreeBlocksIfExhausted(EngineRules rules, boolean isSweep) {
+    public void mergeFreeBlocksIfExhausted(ImageRules rules, boolean isSweep) {
         if (isExhausted(rules)
                 && rules.restoresImageReserve()
                 && BlockAllocator.countBytesChangedSinceMerge(this) >= (isSweep ? LINE_BYTES : MARGIN_BYTES)) {
