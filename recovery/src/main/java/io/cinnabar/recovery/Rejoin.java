@@ -461,7 +461,10 @@ final class Rejoin {
         }
         boolean isSuspended = logCatchUp.getMode() == Mode.SUSPENDED;
         if (state.origin() == Origin.TRANSFER && isSuspended) {
-            logCatchUp.getPuller().setRange(transfer.getSnapshotIndex() + 1, Long.MAX_VALUE);
+            // The log will continue after the checkpoint. Earlier entries would fill the buffer, and the state stop
+            // short of it.
+            long firstIndex = Math.min(state.nextIndex(), transfer.getMinCheckpointIndex() + 1);
+            logCatchUp.getPuller().setRange(firstIndex, Long.MAX_VALUE);
             executePulledEntries(logCatchUp.getPuller(), state);
         } else if (state.origin() == Origin.TRANSFER) {
             pullForState(log, state);

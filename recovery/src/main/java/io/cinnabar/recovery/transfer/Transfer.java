@@ -147,6 +147,14 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
                         / Math.max(1, Partition.COUNT - pendingCount);
     }
 
+    /** Returns the lowest index at which the checkpoint can be stored: that of the snapshot, unless details were omitted. */
+    public long getMinCheckpointIndex() {
+        long omittedIndex = download == null
+                ? 0
+                : download.store().getOmittedDetails().getPoint().index();
+        return Math.max(getSnapshotIndex(), omittedIndex);
+    }
+
     /** Returns whether details have been received and saved, so that the next transfer lacks less. */
     public boolean hasSavedDetails() {
         return hasSavedDetails;

@@ -48,6 +48,33 @@ class TransferProgressScenarioTests {
         checkDetailsAfterPowerLoss();
     }
 
+    /** A repair suspends the log, and keeps the entries after its snapshot in a buffer of 512 KiB here. */
+    @Test
+    void repairReachesAStateWithoutOmittedDetailsBeyondItsPullBuffer() {
+        scenario =
+                new Scenario(3, new TestProfile().setRoute(RouteChoice.TRANSFER).setCheckpointMillis(500));
+        subject = scenario.listFollowers().getFirst();
+        sales = new DetailedSales(scenario, 12_000);
+        scenario.storeCheckpoint();
+        subject.kill();
+        sales.buySeats(SALE_COUNT);
+        DetailedSales.Sale cancelled = sales.listSales().getLast();
+        subject.getDisk().flipBit(CheckpointStore.MANIFEST_NAME, 200);
+        scenario.network.setBulkBytesPerSecond(24 * KIB);
+        subject.start();
+        scenario.waitUntil(() -> Scenario.hasReached(subject, "images_verified"));
+        sales.buySeats(SALE_COUNT);
+        sales.cancelSales(index -> index % 4 > 0);
+        waitUntilSourcesDrop(cancelled);
+
+        scenario.network.setBulkBytesPerSecond(Long.MAX_VALUE);
+        scenario.waitUntil(this::isSubjectComplete);
+
+        assertThat(subject.getChecker().getFailedTransferCount()).isZero();
+        assertThat(Scenario.hasReached(subject, "details_omitted")).isTrue();
+        checkDetailsAfterPowerLoss();
+    }
+
     @Test
     void readOfDetailsThatTheSourcesDropRunsAgain() {
         missSales();
