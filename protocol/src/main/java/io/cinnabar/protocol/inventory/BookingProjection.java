@@ -58,7 +58,7 @@ public final class BookingProjection {
 
     /** Returns the purchased bookings of a departure, and the holds that have not expired at {@code logTime}. */
     public Map<BookingId, Share> listLiveShares(long segmentKey, long logTime) {
-        Map<BookingId, Share> shares = new HashMap<>(getShares(segmentKey));
+        Map<BookingId, Share> shares = new HashMap<>(sharesBySegmentKey.getOrDefault(segmentKey, Map.of()));
         shares.values().removeIf(share -> share.expiryTime != 0 && share.expiryTime <= logTime);
         return shares;
     }
