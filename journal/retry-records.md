@@ -30,16 +30,7 @@ without details, in one run each. Each cell is release 0.2.0, then this change. 
 | Hold and release | 137, 141 | 87.6, 108.0 | 27.3, 38.6 | 3.4, 19.7 | 3.3, 15.3 |
 | Buy, and exchange with omitted fields | 214, 146 | 130.9, 147.2 | 27.1, 36.6 | 15.5, 31.8 | 3.3, 12.4 |
 
-So an abandoned hold under keys leaves five times as much memory for months. Timed ids are meant to remove that.
-
-## Timed ids: designed, not built
-
-- A timed id states its time in an explicit form, which a further marker of `KeyedCommand` carries in place of a guess from the UUID.
-- Its stored result is its only record, since that already has the whole fingerprint. It is kept until the id's window ends,
-  whatever the load. `usesKeyRecords` and `leavesUsedId` are false for it, and a hold whose booking id it derives leaves no used id.
-- An attempt outside the window is refused with an unknown outcome.
-- Opaque keys keep their records. A count for each partition gives them a deterministic budget, beyond which new opaque keys are refused.
-- If that is not enough: only sales and unguarded commands need a record to apply once. The others only get `REQUEST_ID_REUSED` for a late reuse.
+So an abandoned hold under keys leaves five times as much memory for months. [Timed ids](timed-ids.md) remove that.
 
 ## Release 0.1
 
