@@ -55,3 +55,6 @@ seven replicas slow down, one stops and three restart:
 | 532 ms | 14.6, 20.7 | 31.1, 50.1 | 15.9, 28.2 |
 
 What remains is the longer wait for the replica that is down, which is the purpose.
+
+That change first left the leader's wait for its quorum unscaled. At a round trip of about 1 s each election then succeeded without a backoff, and each
+leader stepped down: four terms in 30 s in all of 16 seeds, and none since that wait follows the distance too.

@@ -54,8 +54,8 @@ final class Leader implements RoleState {
         this.context = context;
         this.clock = clock;
         log = context.log;
-        roundTimer = new QuorumTimer(context, 2L * context.settings.electionTimeoutMillis());
-        commitTimer = new QuorumTimer(context, 4L * context.settings.electionTimeoutMillis());
+        roundTimer = new QuorumTimer(context, 2);
+        commitTimer = new QuorumTimer(context, 4);
         quorumValues = new long[context.replicaCount];
         followers = new FollowerProgress[context.peerIds.length];
         for (int offset = 0; offset < followers.length; offset++) {

@@ -8,7 +8,7 @@ final class QuorumTimer {
     private static final int TIMEOUT_FACTOR = 3;
 
     private final RaftContext context;
-    private final long minTimeoutMillis;
+    private final int electionTimeoutCount;
     private long timeoutMillis;
     private long shortestMillis = Long.MAX_VALUE;
 
@@ -18,10 +18,12 @@ final class QuorumTimer {
     private long startMillis;
     private long progressMillis;
 
-    QuorumTimer(RaftContext context, long minTimeoutMillis) {
+    /** The timeout is at least {@code electionTimeoutCount} times that of a follower, which grows with distance. */
+    QuorumTimer(RaftContext context, int electionTimeoutCount) {
         this.context = context;
-        this.minTimeoutMillis = minTimeoutMillis;
-        timeoutMillis = context.backoff.scaleMillis(minTimeoutMillis);
+        this.electionTimeoutCount = electionTimeoutCount;
+        timeoutMillis =
+                context.backoff.scaleMillis((long) electionTimeoutCount * context.settings.electionTimeoutMillis());
     }
 
     /** Ends the wait if {@code reachedValue} suffices, and then starts one for {@code nextValue} if that is higher. */
@@ -29,7 +31,7 @@ final class QuorumTimer {
         if (awaitedValue != 0 && reachedValue >= awaitedValue) {
             awaitedValue = 0;
             shortestMillis = Math.min(shortestMillis, context.getNowMillis() - startMillis);
-            timeoutMillis = Math.max(minTimeoutMillis, TIMEOUT_FACTOR * shortestMillis);
+            timeoutMillis = TIMEOUT_FACTOR * shortestMillis;
         }
         if (awaitedValue == 0 && nextValue > reachedValue) {
             awaitedValue = nextValue;
@@ -43,10 +45,10 @@ final class QuorumTimer {
     }
 
     boolean isExpired() {
-        return awaitedValue != 0 && context.getNowMillis() - progressMillis >= timeoutMillis;
+        return awaitedValue != 0 && context.getNowMillis() - progressMillis >= getTimeoutMillis();
     }
 
     long getTimeoutMillis() {
-        return timeoutMillis;
+        return Math.max(timeoutMillis, electionTimeoutCount * context.getLeaderTimeoutMillis());
     }
 }

@@ -232,6 +232,24 @@ class SiteScenarioTests {
         assertThat(scenario.getLastIndex()).isGreaterThan(lastIndex + 3);
     }
 
+    /** The first election succeeds, so no backoff lengthens the leader's wait for its quorum. */
+    @Test
+    void leaderKeepsItsTermAtARoundTripOfAboutItsLocalTimeout() {
+        scenario = new Scenario(
+                5,
+                new TestProfile(),
+                1,
+                network -> network.setSites(new SiteLayout(LAYOUT.names(), List.of()), _ -> 2 * MILLISECOND));
+        scenario.network.setExtraLatencyNanos(487 * MILLISECOND);
+        scenario.runMillis(30_000);
+        scenario.getLeader().kill();
+        long term = scenario.getLeader().getStatus().term();
+
+        scenario.runMillis(30_000);
+
+        assertThat(scenario.getLeader().getStatus().term()).isEqualTo(term);
+    }
+
     @Test
     void statusWarnsOfASiteWithAMajority() {
         SiteLayout layout = new SiteLayout(List.of("a", "a", "b"), List.of());
