@@ -509,7 +509,8 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                     getFingerprint(array, keyedOffset),
                     isBookingIdOfSale(array, keyedOffset));
         }
-        if (isAccepted && leavesUsedId) {
+        // A timed id is only looked up: it has a used id if the request was applied before format version 7.
+        if (isAccepted && leavesUsedId && hasOpaqueKey(array, keyedOffset, context)) {
             appliedRequests.addUsedId(
                     context,
                     command.keyCount,
@@ -522,7 +523,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     private boolean leavesUsedId(byte[] array, int keyedOffset, ExecutionContext context) {
         return Rules.forEntry(context).recordsUnguardedRequests()
-                && hasOpaqueKey(array, keyedOffset, context)
+                && getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET)
                 && KeyRetention.select(describer.getRequest(), true).isUnguarded();
     }
 

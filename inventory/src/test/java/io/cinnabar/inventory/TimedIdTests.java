@@ -2,6 +2,7 @@ package io.cinnabar.inventory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
@@ -100,6 +101,18 @@ class TimedIdTests extends InventoryTestBase {
                         .state()
                         .delayMinutes())
                 .isZero();
+    }
+
+    @Test
+    void aTimedKeyFromBeforeFormatVersion7DoesNotApplyAgainAfterItsResultIsGone() {
+        BookingId key = createTimedId(Duration.ofDays(31).toSeconds());
+        KeyedCommand<?> delay =
+                KeyedCommand.Request.forDeparture(FINGERPRINT, true).createExecution(new Command.SetDelay(TRAIN_A, 5));
+        inventory.engine.setFormatVersion(FormatVersion.V6);
+        assertThat(executeForCode(encodeWithKey(delay, key))).isEqualTo(ResultCode.EXECUTED);
+        inventory.engine.setFormatVersion(FormatVersion.CURRENT);
+        inventory.now += Duration.ofDays(30).toMillis() + 1;
+        assertThat(executeForCode(encodeWithKey(delay, key))).isEqualTo(ResultCode.REQUEST_ID_REUSED);
     }
 
     @Test
