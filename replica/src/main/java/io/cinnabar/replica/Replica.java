@@ -254,6 +254,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
     }
 
     @Override
+    public int getClusterVersion() {
+        return environment.version().getCurrent();
+    }
+
+    @Override
     public boolean isLogRateHigh() {
         return isLeader && logRate.isHigh();
     }

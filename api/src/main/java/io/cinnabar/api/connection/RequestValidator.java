@@ -1,5 +1,6 @@
 package io.cinnabar.api.connection;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -80,6 +81,15 @@ public final class RequestValidator {
                 index, Refusal.FORBIDDEN, "requires role=%s, but role=%s".formatted(requiredRole, role));
     }
 
+    /** Until an upgrade is finalized, a peer may run a release that cannot execute a new operation. */
+    private void requireClusterVersion(byte[] envelopes, int offset, boolean isCommand) {
+        int version = handler.getClusterVersion();
+        if (version < FormatVersion.CURRENT && version < stateMachine.getSinceVersion(envelopes, offset, isCommand)) {
+            throw new MalformedMessageException(
+                    "cluster version=%d lacks the operation: run `cinnabar upgrade finalize`".formatted(version));
+        }
+    }
+
     private @Nullable InvalidRequest checkRequest(
             byte[] envelopes, int offset, int index, boolean isCommand, Role role) {
         try {
@@ -93,6 +103,7 @@ public final class RequestValidator {
                 return null;
             }
             stateMachine.validate(envelopes, offset, isCommand);
+            requireClusterVersion(envelopes, offset, isCommand);
         } catch (RuntimeException malformed) {
             // Whatever the exception's type, a request that validation cannot handle must not reach the log.
             String message = Objects.requireNonNullElse(malformed.getMessage(), malformed.toString());

@@ -107,6 +107,11 @@ public final class MeteredRequestHandler implements RequestHandler {
     }
 
     @Override
+    public int getClusterVersion() {
+        return delegate.getClusterVersion();
+    }
+
+    @Override
     public boolean isLogRateHigh() {
         return delegate.isLogRateHigh();
     }

@@ -15,7 +15,8 @@ import java.util.spi.ToolProvider;
 
 /**
  * Builds the release after this one from patched sources. Under its format version, every delay is a minute longer and
- * every hold a millisecond, so a replica that follows the wrong version has another digest.
+ * every hold a millisecond, so a replica that follows the wrong version has another digest. The query of
+ * the import fence stands for an operation that the version adds.
  */
 final class NextRelease {
     static final String NAME = "next";
@@ -41,6 +42,8 @@ final class NextRelease {
                 "request.parse\\(.*;",
                 "$0 if (context.getFormatVersion() == %d) { request.delayMinutes++; request.holdMillis++; }"
                         .formatted(FORMAT_VERSION));
+        Path opcodes = copySource("protocol", "inventory/Opcode.java", home);
+        replaceOnce(opcodes, "(GET_IMPORT_FENCE\\(\\d+, Kind.QUERY), \\d+", "$1, " + FORMAT_VERSION);
         // The compiler has copied the release's name into this class.
         Path health = copySource("replica", "status/HealthMonitor.java", home);
 
@@ -49,7 +52,17 @@ final class NextRelease {
         for (String name : home.resolve("lib").toFile().list((_, fileName) -> fileName.endsWith(".jar"))) {
             jars.add(home.resolve("lib").resolve(name).toString());
         }
-        runTool("javac", "-proc:none", "-cp", String.join(":", jars), "-d", classes, versions, workspace, health);
+        runTool(
+                "javac",
+                "-proc:none",
+                "-cp",
+                String.join(":", jars),
+                "-d",
+                classes,
+                versions,
+                workspace,
+                opcodes,
+                health);
         // The launcher orders the class path by name.
         runTool("jar", "--create", "--file", home.resolve("lib/0-next.jar"), "-C", classes, ".");
 

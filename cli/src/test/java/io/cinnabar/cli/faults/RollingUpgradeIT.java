@@ -1,6 +1,7 @@
 package io.cinnabar.cli.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.cli.Invocation;
 import io.cinnabar.client.CinnabarClient;
@@ -40,7 +41,11 @@ class RollingUpgradeIT extends ClusterUnderLoad {
                 replaceRelease(majority, oldLauncher, SoftwareVersion.CURRENT);
                 replaceRelease(listReplicasFromLeader(), nextLauncher, NextRelease.NAME);
                 assertThat(runCommand("status").assertExitCode(0).out()).contains("cinnabar upgrade finalize");
+                assertThatThrownBy(client.submit(new Query.GetImportFence())::join)
+                        .hasMessageContaining("upgrade finalize");
                 finalizeWithCrash();
+                assertThat(client.submit(new Query.GetImportFence()).join().isAccepted())
+                        .isTrue();
                 checkOldReleaseIsRefused();
             });
         }

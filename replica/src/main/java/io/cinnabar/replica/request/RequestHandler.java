@@ -1,5 +1,6 @@
 package io.cinnabar.replica.request;
 
+import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.replica.maintenance.MemoryPressure;
@@ -33,6 +34,11 @@ public interface RequestHandler {
     /** Returns an empty name for a replica without a site. */
     default String getSiteName() {
         return "";
+    }
+
+    /** Returns the format version of the cluster, which is below this release's until an upgrade is finalized. */
+    default int getClusterVersion() {
+        return SoftwareVersion.FORMAT_VERSIONS.max();
     }
 
     boolean isLeader();
