@@ -17,6 +17,9 @@ final class ClientReads {
 
     private static final long PEER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Each page costs a read index. This keeps up with 200,000 events/s while that takes up to 200 ms. */
+    private static final int PAGE_BLOCK_COUNT = 8;
+
     /** Each may come to hold a page. */
     private static final int MAX_READ_COUNT = 64;
 
@@ -79,7 +82,8 @@ final class ClientReads {
             if (client.read().kind() == EventRead.Kind.OLDEST_CURSOR) {
                 findOldestCursor(client, isWritten ? client.head() : context.writtenCursor);
             } else {
-                localReads.read(client.read(), result -> handleLocalResult(client, result, isWritten));
+                localReads.read(
+                        client.read(), PAGE_BLOCK_COUNT, result -> handleLocalResult(client, result, isWritten));
             }
         }
     }

@@ -17,17 +17,16 @@ final class FileReader {
     private static final EventReadResult MISSING = EventReadResult.createFailure(Status.MISSING);
 
     private final EventFiles files;
-    private final int pageBytes;
 
-    FileReader(EventFiles files, int pageBytes) {
+    FileReader(EventFiles files) {
         this.files = files;
-        this.pageBytes = pageBytes;
     }
 
-    EventReadResult read(EventRead read) {
+    /** A page of events ends with the block that takes it to {@code pageBytes}. */
+    EventReadResult read(EventRead read, int pageBytes) {
         try {
             return switch (read.kind()) {
-                case EVENTS -> readEvents(read.cursor(), read.argument());
+                case EVENTS -> readEvents(read.cursor(), read.argument(), pageBytes);
                 case OLDEST_CURSOR -> toCursorResult(files.findContiguousStart(read.cursor()), read.cursor());
                 case FILE_START -> readFileStart(read.cursor());
                 case CURSOR_AT_TIME -> readCursorAtTime(Math.max(1, read.argument()));
@@ -41,7 +40,7 @@ final class FileReader {
         }
     }
 
-    private EventReadResult readEvents(EventCursor after, long maxCount) {
+    private EventReadResult readEvents(EventCursor after, long maxCount, int pageBytes) {
         EventBlockBuilder page = new EventBlockBuilder(after);
         long remainingCount = maxCount;
         while (remainingCount > 0 && page.getLength() < pageBytes) {

@@ -14,7 +14,7 @@ final class LocalReads {
 
     private static final int MAX_QUEUED_COUNT = 64;
 
-    private record QueuedRead(EventRead read, Consumer<EventReadResult> callback) {}
+    private record QueuedRead(EventRead read, int pageBytes, Consumer<EventReadResult> callback) {}
 
     private final FeedContext context;
     private final FeedWriter writer;
@@ -27,14 +27,15 @@ final class LocalReads {
         this.context = context;
         this.writer = writer;
         this.retention = retention;
-        reader = new FileReader(context.files, context.settings.blockBytes());
+        reader = new FileReader(context.files);
     }
 
-    void read(EventRead read, Consumer<EventReadResult> callback) {
+    /** A page has about {@code blockCount} blocks at most. */
+    void read(EventRead read, int blockCount, Consumer<EventReadResult> callback) {
         if (!writer.isReadable() || queue.size() == MAX_QUEUED_COUNT) {
             callback.accept(EventReadResult.createFailure(Status.UNAVAILABLE));
         } else {
-            queue.add(new QueuedRead(read, callback));
+            queue.add(new QueuedRead(read, blockCount * context.settings.blockBytes(), callback));
             startReads();
         }
     }
@@ -43,7 +44,7 @@ final class LocalReads {
         for (; runningCount < MAX_RUNNING_COUNT && !queue.isEmpty(); runningCount++) {
             QueuedRead queued = queue.remove();
             boolean hasExecuted = hasExecuted(queued.read());
-            context.runInBackground(() -> reader.read(queued.read()), result -> {
+            context.runInBackground(() -> reader.read(queued.read(), queued.pageBytes()), result -> {
                 runningCount--;
                 startReads();
                 queued.callback()

@@ -86,7 +86,7 @@ final class PeerReads {
         router.registerDecoder(PeerMessageType.EVENT_REQUEST, (peerId, body) -> {
             long requestId = body.readLong();
             EventRead read = EventRead.readBody(body);
-            return () -> localReads.read(read, result -> sendResponse(peerId, requestId, result));
+            return () -> localReads.read(read, 1, result -> sendResponse(peerId, requestId, result));
         });
         router.registerDecoder(PeerMessageType.EVENT_RESPONSE, (_, body) -> {
             long requestId = body.readLong();

@@ -544,7 +544,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 state.getDigestMonitor().getLocalDigests(),
                 recovery.getStatus(),
                 health.getHealth(
-                        registry.isComplete(),
+                        condition.isComplete(),
+                        registry.areComponentsComplete(),
                         registry.listStatusWarnings(),
                         environment.version().getRange(),
                         getSiteName()));

@@ -120,8 +120,8 @@ public final class ReplicaRegistry {
         return handler != null;
     }
 
-    boolean isComplete() {
-        return isStateComplete() && completenessChecks.stream().allMatch(BooleanSupplier::getAsBoolean);
+    boolean areComponentsComplete() {
+        return completenessChecks.stream().allMatch(BooleanSupplier::getAsBoolean);
     }
 
     void publishTick(long nowNanos) {

@@ -105,6 +105,15 @@ public final class RejoinMeter implements AutoCloseable {
         });
     }
 
+    /** Waits until the replica has fetched the change feed's events that it missed, and returns when it had them. */
+    public long waitForEvents(Duration timeout) {
+        observer.waitUntil(
+                "replicaId=%d has the events that it missed".formatted(replicaId),
+                timeout,
+                () -> monitor.getCompleteNanos() != 0);
+        return monitor.getCompleteNanos();
+    }
+
     @Override
     public void close() {
         stopProbing();

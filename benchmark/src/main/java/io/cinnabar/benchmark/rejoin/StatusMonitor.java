@@ -36,6 +36,7 @@ final class StatusMonitor implements AutoCloseable {
     private final List<StatusSample> samples = new ArrayList<>(); // Guarded by this.
     private volatile @Nullable ReplicaStatus latestStatus;
     private volatile boolean isReachable;
+    private volatile long completeNanos;
     private int assumedLeaderId = 1; // Confined to the task that polls the leader.
 
     StatusMonitor(ClusterObserver observer, int replicaCount, int replicaId, Series series) {
@@ -50,6 +51,11 @@ final class StatusMonitor implements AutoCloseable {
     /** Returns the replica's latest reply, which may be from before it went down. */
     Optional<ReplicaStatus> getLatestStatus() {
         return Optional.ofNullable(latestStatus);
+    }
+
+    /** Returns since when the replica has also had the events of the change feed, or 0 while it does not. */
+    long getCompleteNanos() {
+        return completeNanos;
     }
 
     boolean isReachable() {
@@ -96,7 +102,14 @@ final class StatusMonitor implements AutoCloseable {
         Map.Entry<Long, Long> applied = requestNanosByCommitIndex.floorEntry(appliedIndex);
         long lagNanos = nanos - (applied == null ? startNanos : applied.getValue());
         boolean isVoting = status != null && status.isVoting();
-        boolean isMember = status != null && status.isFullMember();
+        boolean isMember = status != null
+                && (status.isFullMember()
+                        || (isVoting && status.isServing() && status.health().lacksOnlyEvents()));
+        if (status == null || !status.isFullMember()) {
+            completeNanos = 0;
+        } else if (completeNanos == 0) {
+            completeNanos = nanos;
+        }
         series.recordLag(nanos, lagNanos);
         synchronized (this) {
             samples.add(new StatusSample(nanos, lagNanos, isVoting, isMember));

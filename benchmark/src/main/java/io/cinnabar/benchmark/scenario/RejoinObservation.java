@@ -107,6 +107,7 @@ final class RejoinObservation implements AutoCloseable {
                 .put("normal_probe_p99_ms", EpochClock.toMillis(meter.getNormalProbeP99Nanos()))
                 .putAll(describeRecovery(
                         meter.getLatestStatus().map(ReplicaStatus::recovery).orElseThrow()));
+        fields.put("events_complete_seconds", EpochClock.toSeconds(meter.waitForEvents(timeout) - startNanos));
         if (cpuSampler != null) {
             fields.put("receiver_cpu_seconds", cpuSampler.getSecondsUntil(times.rejoinNanos()));
         }

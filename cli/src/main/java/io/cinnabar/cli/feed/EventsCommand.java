@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 /** {@code cinnabar events}. */
 @Command(name = "events", description = "Prints the change feed, as one line of JSON for each event.")
 public final class EventsCommand extends ClientCommand {
-    private static final int PAGE_COUNT = 8192;
+    private static final int PAGE_COUNT = 32_768;
 
     /** Where to start. The default is the oldest event. */
     static final class Start {

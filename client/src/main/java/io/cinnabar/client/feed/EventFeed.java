@@ -45,10 +45,10 @@ public final class EventFeed {
     private static final int MAX_UNAVAILABLE_COUNT = 20;
     private static final long UNAVAILABLE_DELAY_MILLIS = 100;
     private static final Duration STREAM_WAIT = Duration.ofSeconds(10);
-    private static final int STREAM_PAGE_COUNT = 8192;
+    private static final int STREAM_PAGE_COUNT = 32_768;
 
-    /** Names take a hundred times the bytes of indexes, so a page with names also ends at this many seats. */
-    private static final int MAX_PAGE_SEAT_COUNT = 32_768;
+    /** Names take a hundred times the bytes of indexes, so a page with names ends at this many seats for each event asked for. */
+    private static final int MAX_SEATS_PER_EVENT = 32;
 
     private final OperationSubmitter submitter;
     private final DefinitionStore definitions;
@@ -92,7 +92,7 @@ public final class EventFeed {
     /** Returns up to {@code maxCount} events after {@code after}. If there are none, it waits up to {@code wait}. */
     public CompletableFuture<EventPage<NamedEvent>> readPage(EventCursor after, int maxCount, Duration wait) {
         return readIndexedPage(after, maxCount, wait)
-                .thenComposeAsync(page -> describePage(limitSeats(page)), executor);
+                .thenComposeAsync(page -> describePage(limitSeats(page, maxCount)), executor);
     }
 
     /** Is {@link #readPage} with indexes in place of names, which is several times faster. */
@@ -164,12 +164,12 @@ public final class EventFeed {
                 });
     }
 
-    private static EventPage<InventoryEvent> limitSeats(EventPage<InventoryEvent> page) {
+    private static EventPage<InventoryEvent> limitSeats(EventPage<InventoryEvent> page, long maxCount) {
         int seatCount = 0;
         for (int index = 0; index < page.events().size() - 1; index++) {
             InventoryEvent event = page.events().get(index);
             seatCount += event.countSeats();
-            if (seatCount >= MAX_PAGE_SEAT_COUNT) {
+            if (seatCount >= MAX_SEATS_PER_EVENT * maxCount) {
                 return new EventPage<>(page.events().subList(0, index + 1), event.cursor(), false);
             }
         }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A replica's verdict on itself. Probes, metrics and {@link ClusterHealth} present it, and add no conditions.
  *
- * @param isComplete whether it holds the whole state and keeps it on disk. A replica can vote or serve before that.
+ * @param isComplete whether it holds the whole state and the retained events, and keeps them on disk. A replica can vote or serve before that.
  * @param isDiskStalled whether a sync hangs. It may still sell, because the other replicas store the commands.
  * @param certificateExpiryMillis when its certificate or that of the authority expires, or {@link #NO_CERTIFICATE}
  * @param version its software version
@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param warnings sentences of its components on what needs an operator
  * @param formatVersions from its cluster version to the last version of its release
  * @param site the name of its site; empty if it has none
+ * @param lacksOnlyEvents whether it is incomplete only because it is fetching events of the change feed
  */
 public record ReplicaHealth(
         SalesState sales,
@@ -36,7 +37,8 @@ public record ReplicaHealth(
         int fullPartitionCount,
         List<String> warnings,
         VersionRange formatVersions,
-        String site) {
+        String site,
+        boolean lacksOnlyEvents) {
     public static final long NO_CERTIFICATE = Long.MAX_VALUE;
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
@@ -60,7 +62,8 @@ public record ReplicaHealth(
                 0,
                 List.of(),
                 SoftwareVersion.FORMAT_VERSIONS,
-                "");
+                "",
+                false);
     }
 
     /** Returns null without TLS. */
@@ -82,11 +85,13 @@ public record ReplicaHealth(
         // The status of release 0.2.0 ends here.
         VersionRange formatVersions = new VersionRange(6, 6);
         String site = "";
+        boolean lacksOnlyEvents = false;
         if (reader.getRemaining() > 0) {
             warnings = reader.readList(ByteReader::readString);
             sales = reader.readBoolean() ? SalesState.CLOCK_UNSYNCHRONIZED : sales;
             formatVersions = VersionRange.decode(reader);
             site = reader.readString();
+            lacksOnlyEvents = reader.readBoolean();
         }
         return new ReplicaHealth(
                 sales,
@@ -100,7 +105,8 @@ public record ReplicaHealth(
                 fullPartitionCount,
                 warnings,
                 formatVersions,
-                site);
+                site,
+                lacksOnlyEvents);
     }
 
     void encode(ByteWriter writer) {
@@ -111,6 +117,6 @@ public record ReplicaHealth(
         writer.writeList(warnings, (warning, output) -> output.writeString(warning));
         writer.writeBoolean(sales == SalesState.CLOCK_UNSYNCHRONIZED);
         formatVersions.encode(writer);
-        writer.writeString(site);
+        writer.writeString(site).writeBoolean(lacksOnlyEvents);
     }
 }

@@ -77,7 +77,8 @@ class HealthTests {
                 0,
                 List.of("The link is slow."),
                 SoftwareVersion.FORMAT_VERSIONS,
-                "");
+                "",
+                false);
         ByteWriter writer = new ByteWriter();
         createStatus(1, health, List.of()).encode(writer);
         ReplicaStatus decoded = ReplicaStatus.decode(new ByteReader(writer.finish()));
@@ -185,7 +186,8 @@ class HealthTests {
                 0,
                 List.of(),
                 SoftwareVersion.FORMAT_VERSIONS,
-                "");
+                "",
+                false);
     }
 
     private static List<String> listWarnings(Duration validity) {
@@ -213,7 +215,8 @@ class HealthTests {
                         0,
                         List.of(),
                         SoftwareVersion.FORMAT_VERSIONS,
-                        ""),
+                        "",
+                        false),
                 List.of());
     }
 

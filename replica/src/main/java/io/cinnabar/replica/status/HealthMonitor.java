@@ -102,10 +102,14 @@ public final class HealthMonitor {
      * @param hasWholeState whether the replica lacks no part of the state, and has no gap in its log
      */
     public ReplicaHealth getHealth(
-            boolean hasWholeState, List<String> warnings, VersionRange formatVersions, String siteName) {
+            boolean hasWholeState,
+            boolean hasAllEvents,
+            List<String> warnings,
+            VersionRange formatVersions,
+            String siteName) {
         return new ReplicaHealth(
                 computeSalesState(),
-                hasWholeState && !isDiskStalled,
+                hasWholeState && hasAllEvents && !isDiskStalled,
                 isDiskStalled,
                 certificateExpiryMillis.getAsLong(),
                 SoftwareVersion.CURRENT,
@@ -115,7 +119,8 @@ public final class HealthMonitor {
                 memory.countFullPartitions(),
                 warnings,
                 formatVersions,
-                siteName);
+                siteName,
+                hasWholeState && !isDiskStalled && !hasAllEvents);
     }
 
     /** Every replica names its own clock, so the cluster's status lists them all. */

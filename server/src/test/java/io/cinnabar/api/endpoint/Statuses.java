@@ -24,7 +24,8 @@ final class Statuses {
                 0,
                 List.of(),
                 SoftwareVersion.FORMAT_VERSIONS,
-                "");
+                "",
+                false);
     }
 
     static ReplicaStatus createStatus(int replicaId, boolean isVoting, ReplicaHealth health) {

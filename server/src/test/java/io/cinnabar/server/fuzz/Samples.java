@@ -67,7 +67,8 @@ public final class Samples {
                     15,
                     List.of("A warning."),
                     SoftwareVersion.FORMAT_VERSIONS,
-                    "east"));
+                    "east",
+                    false));
 
     public static final DepartureDefinition DEFINITION = new DepartureDefinition(
             new DepartureId("T1", LocalDate.of(2030, 1, 1)),

@@ -58,7 +58,7 @@ final class ArchiveCheck implements AutoCloseable {
                 findings.reportViolation(
                         Promise.ARCHIVE_HAS_EVERY_SALE, "restored %s, expected %s".formatted(restored, expected));
             }
-            findings.incrementCounter("restores from the archive");
+            findings.incrementCounter("archive_restores");
         } catch (IOException e) {
             findings.reportViolation(Promise.ARCHIVE_HAS_EVERY_SALE, e.toString());
         }

@@ -110,7 +110,7 @@ final class FeedConsumer implements AutoCloseable {
     private void foldEvent(InventoryEvent event) {
         projection.applyEvent(event);
         eventHash = addToHash(eventHash, event);
-        findings.incrementCounter("events folded");
+        findings.incrementCounter("events_folded");
     }
 
     private static long addToHash(long hash, InventoryEvent event) {
