@@ -8,6 +8,7 @@ import io.cinnabar.verification.simulation.check.Violation;
 import io.cinnabar.verification.simulation.client.ProgressChecker;
 import io.cinnabar.verification.simulation.client.SimulatedClient;
 import io.cinnabar.verification.simulation.client.SimulatedConsumer;
+import io.cinnabar.verification.simulation.client.SnapshotScanClient;
 import io.cinnabar.verification.simulation.client.Workload;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
 import io.cinnabar.verification.simulation.cluster.MachineProfile;
@@ -95,6 +96,7 @@ public final class Simulation {
                 .limit(clientCount)
                 .toList();
         SimulatedConsumer consumer = new SimulatedConsumer(cluster);
+        SnapshotScanClient scanClient = new SnapshotScanClient(cluster);
         if (context.drawChance(0.9)) {
             context.events().runFor(context.random().nextLong(500, 1500) * EventQueue.MILLISECOND);
         }
@@ -103,9 +105,11 @@ public final class Simulation {
         long maxSeconds = context.drawChance(0.03) ? 60 : 8;
         context.events().runFor(context.drawLogUniform(2 * EventQueue.SECOND, maxSeconds * EventQueue.SECOND));
         faults.stop();
+        scanClient.stop();
         if (upgrade != null) {
             upgrade.upgradeAll();
         }
+
         if (context.drawChance(0.3)) {
             clients.forEach(SimulatedClient::stop); // Recovery must not depend on traffic.
         }

@@ -8,9 +8,13 @@ import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Query;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** The departures that the accepted commands imply, which it compares with the list after each of them. */
 final class DepartureLedger {
@@ -18,6 +22,7 @@ final class DepartureLedger {
 
     private final Map<DepartureId, DepartureDefinition> definitions = new HashMap<>();
     private final Map<DepartureId, Row> rows = new HashMap<>();
+    private final NavigableMap<Long, Map<DepartureId, Row>> rowsByIndex = new TreeMap<>(Map.of(0L, Map.of()));
     private final Counters counters;
     private final StateReader state;
 
@@ -30,7 +35,7 @@ final class DepartureLedger {
         return Objects.requireNonNull(definitions.get(departure));
     }
 
-    void recordCommand(Command.DepartureCommand command) {
+    void recordCommand(Command.DepartureCommand command, long logIndex) {
         switch (command) {
             case Command.LoadDeparture(DepartureDefinition definition) -> recordDefinition(definition);
             case Command.SetSalesOpen(DepartureId departure, boolean isOpen) ->
@@ -38,7 +43,13 @@ final class DepartureLedger {
             case Command.RetireDeparture _ -> setStatus(command.departure(), Status.RETIRED);
             default -> {}
         }
+        rowsByIndex.put(logIndex, new HashMap<>(rows));
         checkList();
+    }
+
+    /** Checks the rows of a scan of the snapshot at {@code logIndex}. */
+    void checkScan(long logIndex, List<DepartureSummary> summaries) {
+        compareRows(summaries, rowsByIndex.floorEntry(logIndex).getValue());
     }
 
     private void recordDefinition(DepartureDefinition definition) {
@@ -59,22 +70,26 @@ final class DepartureLedger {
     }
 
     private void checkList() {
-        Map<DepartureId, Row> listedRows = new HashMap<>();
-        int rowCount = 0;
+        List<DepartureSummary> summaries = new ArrayList<>();
         for (Long cursor = DeparturePage.FIRST_CURSOR; cursor != null; ) {
             DeparturePage page = state.read(new Query.ListDepartures(DepartureFilter.ALL, cursor))
                     .getValue();
-            for (DepartureSummary summary : page.departures()) {
-                listedRows.put(
-                        summary.id(),
-                        new Row(summary.state().status(), summary.state().definitionHash()));
-                rowCount++;
-            }
+            summaries.addAll(page.departures());
             cursor = page.nextCursor();
         }
-        if (rowCount != rows.size() || !listedRows.equals(rows)) {
+        compareRows(summaries, rows);
+    }
+
+    private static void compareRows(List<DepartureSummary> summaries, Map<DepartureId, Row> expectedRows) {
+        Map<DepartureId, Row> listedRows = new HashMap<>();
+        for (DepartureSummary summary : summaries) {
+            listedRows.put(
+                    summary.id(),
+                    new Row(summary.state().status(), summary.state().definitionHash()));
+        }
+        if (summaries.size() != expectedRows.size() || !listedRows.equals(expectedRows)) {
             throw Invariant.LIST_MATCHES_COMMANDS.createViolation(
-                    "the list has rowCount=%d with rows=%s, expected %s", rowCount, listedRows, rows);
+                    "the list has rowCount=%d with rows=%s, expected %s", summaries.size(), listedRows, expectedRows);
         }
     }
 }

@@ -7,6 +7,7 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,8 +28,11 @@ final class InventoryLedger {
     }
 
     /** Records a command that was executed, and not answered from a stored result. */
-    void recordResult(Command<?> command, Result<?> result, long logTime) {
-        if (command instanceof Command.BookingCommand bookingCommand) {
+    void recordResult(Command<?> command, Result<?> result, LogEntry entry) {
+        long logTime = entry.logTime();
+        if (command instanceof Command.Conditional conditional) {
+            recordResult(conditional.command(), result, entry);
+        } else if (command instanceof Command.BookingCommand bookingCommand) {
             if (result.isAccepted()) {
                 Receipt receipt = toReceipt(bookingCommand, result.getValue());
                 bookings.recordReceipt(bookingCommand, receipt, logTime);
@@ -37,7 +41,7 @@ final class InventoryLedger {
                 bookings.recordRejection(bookingCommand, result.getRejection().cause());
             }
         } else if (command instanceof Command.DepartureCommand departureCommand && result.isAccepted()) {
-            departures.recordCommand(departureCommand);
+            departures.recordCommand(departureCommand, entry.index());
             if (command instanceof Command.RetireDeparture) {
                 seats.removeDeparture(departureCommand.departure());
                 bookings.removeDeparture(departureCommand.departure());
@@ -45,6 +49,10 @@ final class InventoryLedger {
                 seats.checkDefinition(definition, logTime);
             }
         }
+    }
+
+    DepartureLedger getDepartures() {
+        return departures;
     }
 
     /** Resolves the names in the receipt of a keyed command. */

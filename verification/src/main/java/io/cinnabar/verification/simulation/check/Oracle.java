@@ -16,6 +16,7 @@ import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingScan;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureLookup;
+import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
@@ -94,6 +95,16 @@ public final class Oracle implements AutoCloseable {
 
     public void closeRead(TrackedRead read) {
         openReads.remove(read);
+    }
+
+    /** Checks a scan that began at {@code startIndex}, and read the snapshot at {@code snapshotIndex}. */
+    public void checkScan(int replicaId, long startIndex, long snapshotIndex, List<DepartureSummary> rows) {
+        if (snapshotIndex < startIndex || snapshotIndex > getLastIndex()) {
+            throw Invariant.READ_MATCHES_ORACLE.createViolation(
+                    "replicaId=%d scanned snapshotIndex=%d, expected %d..%d",
+                    replicaId, snapshotIndex, startIndex, getLastIndex());
+        }
+        ledger.getDepartures().checkScan(snapshotIndex, rows);
     }
 
     public void checkLeader(long term, int leaderId) {
@@ -206,14 +217,14 @@ public final class Oracle implements AutoCloseable {
     private void recordResult(TrackedCommand tracked, LogEntry entry, long deadline, byte[] resultBytes) {
         switch (tracked.recordExecution(entry, deadline, resultBytes)) {
             case NONE -> {}
-            case EXECUTED ->
-                ledger.recordResult(tracked.getCommand(), tracked.decodeResult(resultBytes), entry.logTime());
+            case EXECUTED -> ledger.recordResult(tracked.getCommand(), tracked.decodeResult(resultBytes), entry);
             case DEDUPLICATED -> counters.increment(Counter.DEDUPLICATED_COMMANDS);
             case DEDUPLICATED_LATE -> counters.increment(Counter.LATE_KEYED_RETRIES);
         }
     }
 
-    private <T> T readState(Operation<T> query) {
+    /** Executes the query on the current state. */
+    public <T> T readState(Operation<T> query) {
         ByteWriter envelope = new ByteWriter();
         query.encode(envelope, 0, 0, 0);
         ByteWriter reply = new ByteWriter();

@@ -13,12 +13,14 @@ import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.protocol.inventory.TaggedDeparture;
 import io.cinnabar.verification.simulation.check.Oracle;
 import io.cinnabar.verification.simulation.check.TrackedCommand;
 import io.cinnabar.verification.simulation.cluster.SimulationContext;
@@ -65,6 +67,7 @@ public final class Workload {
             new PriorityQueue<>(Comparator.comparingLong(TrackedCommand::getDeadline));
     private final int maxDetailsBytes;
     private DepartureId lastRetiredDeparture;
+    private int departureCommandCount;
 
     public Workload(SimulationContext context, int departureCount, int maxDetailsBytes) {
         this.context = context;
@@ -112,7 +115,7 @@ public final class Workload {
         }
         int percentile = random.nextInt(100);
         if (percentile < 3) {
-            return drawDepartureCommand();
+            return addPrecondition(drawDepartureCommand());
         }
         if (percentile < 50 && !bookings.isEmpty()) {
             // One that stays in the list is used again later, with a reference that may be old by then.
@@ -128,7 +131,12 @@ public final class Workload {
     Query<?> drawQuery() {
         return switch (random.nextInt(bookings.isEmpty() ? 4 : 6)) {
             case 0 -> new Query.GetAvailability(List.of(drawRange(), drawRange(), drawRange()));
-            case 1 -> new Query.GetSeatMap(drawRange());
+            case 1 -> {
+                LegRange range = drawRange();
+                yield range.fromStop() == 0
+                        ? new Query.GetTaggedDeparture(range.departure())
+                        : new Query.GetSeatMap(range);
+            }
             case 2 -> new Query.GetManifest(drawDeparture(), null, 8, random.nextBoolean());
             case 3 ->
                 new Query.ListDepartures(
@@ -167,7 +175,20 @@ public final class Workload {
         }
     }
 
-    private Command<?> drawDepartureCommand() {
+    /** Makes every second command depend on the departure's current tag, which a concurrent command may change. */
+    private Command<?> addPrecondition(Command.DepartureCommand command) {
+        if (departureCommandCount++ % 2 == 0) {
+            return command;
+        }
+        Result<TaggedDeparture> current = context.oracle().readState(new Query.GetTaggedDeparture(command.departure()));
+        return new Command.Conditional(
+                current.isAccepted()
+                        ? Precondition.requireTag(current.getValue().formatTag())
+                        : Precondition.ABSENT,
+                command);
+    }
+
+    private Command.DepartureCommand drawDepartureCommand() {
         DepartureId departure = context.drawElement(departures);
         return switch (random.nextInt(4)) {
             case 0 -> {
