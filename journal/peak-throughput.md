@@ -1,0 +1,77 @@
+# Throughput and the tail on one machine
+
+## Problem
+
+Five replicas on 32 virtual cores passed a p99 of 50 ms at about 400,000 commands/s, although a third of the cores were idle. The suspects
+were five checkpoints at once and the digest. I sampled each thread's processor time and run-queue wait, the disk's counters, sync
+latency, huge-page faults and collections beside the latency series. Unless stated, a figure is from one run on a machine that ran
+nothing else. Its host still withheld 0 to 5 cores, varying by the minute.
+
+`bench execution --state 500MB` had not regressed through the fixes after 0.2.0: 0.50 and 2.89 million/s on one and 8 workers (one run),
+against 0.41 to 0.53 and 2.52 to 3.14 (three runs). That preceded events and timed ids.
+
+## Three limits
+
+| Before any change, 2 GB | p99, ms | Sync, ms | Disk, MB/s | Workers' cores | Idle cores | Threads waiting for a core |
+|---|---|---|---|---|---|---|
+| 400,000/s | 32 | 1 to 2.6 | 340 to 920 | 9.5 | 13 | 8 |
+| 600,000/s | 453 | **18 to 32** | **340 to 480** | 12.5 | 11 | 14 |
+| 600,000/s, files in memory | 27 | | | 13.7 | 7 | 17 |
+| 800,000/s, files in memory; 720,000 were served | Saturated | | | 16.6 | 4 | 28 |
+| `burst` | Saturated | **27 to 82** | **370 to 540** | 3.3 | 22 | 5 |
+
+1. **The disk's slow phases** are the stall with idle cores. For 10 to 20 s it takes about 450 MB/s, and no checkpoint need be running. `burst` met
+   two, in which it served 130,000 to 190,000 commands/s. No read failed, but their p99 was 1 s, and the largest replica had 2.7 GB.
+2. **Processor time** is the limit without the disk. A command took a worker 4.6 µs, against 2.8 in the engine alone; 15% of that was polling.
+3. **The host.** With 4 to 5 cores withheld, a build saturated at 650,000/s whose workers served 700,000/s with a p99 of 37 ms in the next run.
+
+Checkpoints did not show with the files in memory: at 600,000/s the worst 100 ms of each 2.5 s had a p99 of 31 to 78 ms during one, and 43 after it.
+On the disk they add 600 MB/s. I did not isolate the digest, and paced neither it nor the checkpoints at 200,000/s: that would write the same
+bytes, and lengthen the replay after a crash.
+
+## Changes
+
+Variants were switched every 1.5 s within one run. A figure is the workers' processor time for a command on one replica, in µs.
+
+| One replica at 400,000/s on an overloaded machine; medians of five slots, which differ by up to 15% | µs |
+|---|---|
+| Before | 4.3 |
+| The history block and the end of the timed ids are prefetched | 4.2 |
+| And n workers serve up to 256 n² requests, instead of 256 n | 3.85 |
+| And a worker hands over operations within a group only to one that polls, and polls by yielding | 3.5 |
+| The same without any polling | 3.55, with twice the p99 |
+
+| Five replicas of 1 GB, files in memory, after those changes; means of four slots | 200,000/s | 700,000/s | 900,000/s |
+|---|---|---|---|
+| 256 n² | 3.88 | 4.05 | 4.18 |
+| And a group is filled by chains before more partitions are taken | 3.88 | 3.92 | 4.01 |
+| 1,024 n² alone | 3.75 | 3.99 | 4.18 |
+| **Both** | 3.74 | 3.78 | 3.97 |
+| Both, with groups of 32 | 3.73 | 3.77 | 3.88 |
+
+The p99 of a typical 100 ms was the same in all rows: 3 to 5 ms, 17 ms, and 80 to 215 ms. Groups stay at 16, since 32 delays the busiest chain.
+
+- **Large reads.** With fewer workers a manifest would delay sales for longer, so each large read now activates a worker of its own. Only a test shows that.
+- **The generator** draws 32 departures at a time and handles 32 replies at a time, after one loop that loads their memory, and sleeps for at least 250 µs
+  instead of 100. It took 4.1 µs for a command at 700,000/s, against 4.7 in the previous run, which the host disturbed. The parts were not measured apart.
+- **Checkpoints above 250,000 commands/s** are slower, and so rarer. They had followed each other without pause. The price is a longer replay after a
+  crash at such rates: up to 60 s of log instead of about 20.
+
+## What failed, or was not built
+
+| Attempt | Result |
+|---|---|
+| The JVM's default inlining, an intermediate limit, or the parallel collector, each on one replica of the same cluster | 9.49, 9.43 and 9.53 s of worker time, against 9.75 and 9.32 on the other two |
+| A flat path for the four common commands | Not built. Parsing is 3% of a worker, and views and lookups of segments about 5%. An [earlier sketch](execution-in-images.md#what-failed) gained 9.5%. |
+| Other scheduling on followers | Not built. At high rates clients send to the followers, so every replica answers. |
+
+## Roofline
+
+| Limit | Derivation | Commands/s |
+|---|---|---|
+| Processors | At 900,000/s a command takes 19.9 µs in five replicas' workers, 7.3 in their other threads and 3.6 in the generator; 27 of 32 cores can be used | 0.88 million |
+| The disk's slow phases | Each replica writes 75 bytes of log, 26 of spare files, and about 80 of details and events (estimated), without checkpoints | 0.5 million |
+| The same with tickets | About 700 bytes (estimated) on each of four replicas | 160,000, where `burst` offers 400,000 |
+
+A worker's profile is flat: 28% prefetches, of which half waits for memory; 44% is the inventory, 15% stored results, and 9% scheduling. No other
+method has over 3.2%. So 1 million/s on this machine needs 12% less of everything, and a disk for each replica.
