@@ -1,5 +1,6 @@
 package io.cinnabar.localcluster;
 
+import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.cluster.ClusterConfiguration;
@@ -84,6 +85,13 @@ public final class EmbeddedCluster implements AutoCloseable {
         if (server != null) {
             server.close();
         }
+    }
+
+    /** Opens the HTTP port of each running replica. */
+    public EmbeddedCluster startHttp() {
+        servers.values()
+                .forEach(server -> server.startHttp(HttpSettings.DEFAULT).join());
+        return this;
     }
 
     public Path getClientPropertiesFile() {
