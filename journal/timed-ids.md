@@ -44,7 +44,15 @@ Computed from the layouts for the standard mix, that is 77 bytes instead of 101,
 was not built: the result would have to be written when the booking or its definition changes, which 80% of holds do within milliseconds.
 The lifetime matters far more: 70 s instead of 11 minutes is a ninth.
 
-MEASUREMENTS
+`bench retention --engines 4` ran a billion commands in 180 days of log time, once, before the compact records. All 62 million retries were
+right: 24 million within their window, and the others up to 179 days late. The state levels off when the first retired departures are 90 days old:
+
+| Day | 18 | 54 | 90 | 108 | 144 | 180 |
+|---|---|---|---|---|---|---|
+| State, MB | 112 | 268 | 424 | 433 | 433 | 433 |
+| Allocated, MB | 157 | 329 | 505 | 541 | 559 | 569 |
+
+Allocated memory follows each partition's high-water mark, and rose by 4 MB in the last 100 million commands.
 
 ## What still grows
 
