@@ -26,7 +26,7 @@ final class Queries {
     private final ResultEncoder encoder;
     private final LowestBookings lowestBookings = new LowestBookings();
 
-    /** They end a manifest, where a client of release 0.2 ignores them. */
+    /** They end a manifest unless all are unknown. A client of release 0.2 ignores them. */
     private final ByteWriter sales = new ByteWriter();
 
     private final int[] freeSeatCounts = new int[Limits.MAX_COACHES];
@@ -49,7 +49,9 @@ final class Queries {
         Cause cause = workspace.readBooking();
         if (cause == null) {
             encoder.writeBooking(result.writeBoolean(true), true);
-            workspace.booking.writeSale(result);
+            if (workspace.booking.hasSale()) {
+                workspace.booking.writeSale(result);
+            }
         }
         return cause;
     }
@@ -100,6 +102,7 @@ final class Queries {
         int maxPageBytes = Limits.MANIFEST_PAGE_BYTES * Math.ceilDiv(request.maxBookingCount, 1024);
         int countOffset = result.writeBoolean(true).reserve(Short.BYTES);
         int count = 0;
+        boolean hasSales = false;
         sales.truncate(0);
         while (count < Math.min(selectedCount, request.maxBookingCount)
                 && result.getLength() - countOffset < maxPageBytes) {
@@ -107,9 +110,10 @@ final class Queries {
             count++;
             encoder.writeBooking(result, request.flag);
             workspace.booking.writeSale(sales);
+            hasSales |= workspace.booking.hasSale();
         }
         Bytes.putShort(result.getArray(), countOffset, count);
-        result.writeBoolean(count < selectedCount).writeBytes(sales.getArray(), 0, sales.getLength());
+        result.writeBoolean(count < selectedCount).writeBytes(sales.getArray(), 0, hasSales ? sales.getLength() : 0);
         return null;
     }
 

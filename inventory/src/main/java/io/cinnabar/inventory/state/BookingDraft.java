@@ -211,6 +211,11 @@ public final class BookingDraft {
         target.writeByte(sellerLength).writeBytes(sellerName, 0, sellerLength);
     }
 
+    /** Returns whether a seller or a time of sale is recorded. */
+    public boolean hasSale() {
+        return saleSeconds != 0 || sellerLength > 0;
+    }
+
     /** Writes the encoding of {@link io.cinnabar.protocol.inventory.Sale}. */
     public void writeSale(ByteWriter target) {
         Varints.write(target, saleSeconds);
