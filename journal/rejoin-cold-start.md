@@ -41,3 +41,21 @@ code in the cache, which JDK 25 lacks, and a smaller state.
 - A start creates one resolver thread for each connection to a named peer, and a profile showed 0.09 s of that on the core thread.
 - A receiver of 8 cores has 8 background threads, all of which can block on loading. A takeover uses only half of its cores.
 - Each image ends inside a huge page, so a quarter of the touched pages is unused.
+
+## On one machine
+
+`bench rejoin` with seeds 1 to 3 on 32 idle cores, alternated with 0.2.0. The new build has T, F, the smaller prefault, and all other changes up to 9342f4a0.
+
+| Seconds | 0.2.0 | New |
+|---|---|---|
+| Rejoin | 3.30, 3.09, 3.25 | 3.28, 3.20, 3.29 |
+| Serving | 2.85, 2.51, 2.66 | 2.77, 2.63, 2.73 |
+| Voting | 0.95, 0.77, 1.07 | 0.90, 0.85, 0.77 |
+| The receiver's processor time | 26.6, 22.1, 22.7 | 26.6, 24.7, 26.5 |
+| Images verified | 2.49, 2.20, 2.34 | 1.93, 1.88, 1.92 |
+| From there to the end of the backlog | 0.28, 0.25, 0.24 | 0.78, 0.68, 0.75 |
+| `--outage 3s`, once: rejoin; processor time | 6.48; 48.4 | 2.71; 22.4 |
+| `takeover`, once: rejoin; processor time | | 1.29; 6.1 |
+
+**The options gained nothing here.** The images came 0.4 s sooner, and the backlog lost that again, probably because execution is optimized later.
+That leaves a third question for separate machines: do T and H keep their gain with the former, lower thresholds?

@@ -386,6 +386,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         logRate.tick(nowNanos);
         peerCommits.tick(nowNanos, raft.getCommitIndex());
         commands.tick(nowNanos);
+        proposals.getThrottle().tick(nowNanos, commands.getRefusalCount(), recovery.isPeerRecovering());
         reads.tick(nowNanos);
         latencyMonitor.tick(nowNanos, commands.getUncommittedNanos(nowNanos));
         state.tick(nowNanos, recovery.isServingTransfer());

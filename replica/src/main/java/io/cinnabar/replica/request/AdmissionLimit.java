@@ -2,6 +2,7 @@ package io.cinnabar.replica.request;
 
 import io.cinnabar.protocol.Refusal;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Bounds the unanswered requests of one kind, from their submission to their reply. Thread-safe. */
 final class AdmissionLimit {
@@ -10,6 +11,7 @@ final class AdmissionLimit {
 
     private final long maxBytes;
     private final AtomicLong outstandingBytes = new AtomicLong();
+    private final LongAdder refusalCount = new LongAdder();
 
     AdmissionLimit(long maxBytes) {
         this.maxBytes = maxBytes;
@@ -25,6 +27,7 @@ final class AdmissionLimit {
         long waitMillis = clientBytes > 0 ? 0 : Math.min(batch.callback().getClientWaitMillis(), FULL_RESERVE_MILLIS);
         long reserveBytes = maxBytes / 2 * waitMillis / FULL_RESERVE_MILLIS;
         if (clientBytes >= maxBytes + reserveBytes - outstandingBytes.get()) {
+            refusalCount.increment();
             return false;
         }
         outstandingBytes.addAndGet(getCost(batch));
@@ -39,6 +42,10 @@ final class AdmissionLimit {
     void refuse(RequestBatch batch, Refusal refusal) {
         outstandingBytes.addAndGet(-getCost(batch));
         batch.callback().onRefused(refusal);
+    }
+
+    long getRefusalCount() {
+        return refusalCount.sum();
     }
 
     long getOutstandingBytes() {

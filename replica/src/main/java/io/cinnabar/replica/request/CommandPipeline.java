@@ -70,6 +70,11 @@ public final class CommandPipeline {
         return throttle;
     }
 
+    /** Returns how many batches were refused because too many commands were unanswered. */
+    public long getRefusalCount() {
+        return limit.getRefusalCount();
+    }
+
     void add(RequestBatch batch) {
         unsent.add(batch);
     }

@@ -57,6 +57,7 @@ public final class ProposalRouter {
     private final PeerTransport transport;
     private final LongSupplier nanoClock;
     private final BatchPacer pacer;
+    private final CatchUpThrottle throttle = new CatchUpThrottle();
     private final FollowerLagMonitor followerLag = new FollowerLagMonitor();
 
     /** The shared payloads that the network's thread has decoded, and that wait for the core thread. */
@@ -179,6 +180,10 @@ public final class ProposalRouter {
         return hasQueuedSweep;
     }
 
+    public CatchUpThrottle getThrottle() {
+        return throttle;
+    }
+
     /** Appends what Raft has room for. */
     public void flush(long nowNanos) {
         resetOnNewTerm();
@@ -193,7 +198,7 @@ public final class ProposalRouter {
                 followerLag.hasLaggedRecently() || payloads.getDistributor().hasSharedRemoteSite()
                         ? MIN_RELAYED_BYTES
                         : Integer.MAX_VALUE);
-        for (Proposal next; (next = queue.peek()) != null; ) {
+        for (Proposal next; (next = queue.peek()) != null && throttle.canAppend(nowNanos); ) {
             int entryVersion = EntryFormats.getVersion(next.type(), next.payload());
             if (entryVersion != EntryFormats.NO_VERSION && entryVersion != getFormatVersion()) {
                 removeFirstProposal();
@@ -203,6 +208,7 @@ public final class ProposalRouter {
             if (index == Raft.REFUSED) {
                 return;
             }
+            throttle.recordAppend(next.payload().length);
             if (next.originId() != replicaId) {
                 raft.expediteCommit(next.originId(), index);
             }
