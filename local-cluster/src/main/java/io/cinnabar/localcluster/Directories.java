@@ -4,10 +4,14 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Recursive operations on directories. */
@@ -59,12 +63,25 @@ public final class Directories {
 
     /** Returns the total size of the files under {@code directory}, which may change meanwhile. */
     public static long getFileBytes(Path directory) {
-        File[] files = directory.toFile().listFiles();
-        return files == null
-                ? 0
-                : Arrays.stream(files)
-                        .mapToLong(file -> file.isDirectory() ? getFileBytes(file.toPath()) : file.length())
-                        .sum();
+        return sumFileBytes(directory, new HashSet<>());
+    }
+
+    /** Counts a file with several names once. */
+    private static long sumFileBytes(Path path, Set<Object> countedKeys) {
+        File[] files = path.toFile().listFiles();
+        if (files != null) {
+            return Arrays.stream(files)
+                    .mapToLong(file -> sumFileBytes(file.toPath(), countedKeys))
+                    .sum();
+        }
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+            return countedKeys.add(attributes.fileKey()) ? attributes.size() : 0;
+        } catch (NoSuchFileException _) {
+            return 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Returns {@code directory} and everything in it, each directory before its contents. */

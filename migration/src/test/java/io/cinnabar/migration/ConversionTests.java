@@ -185,7 +185,7 @@ class ConversionTests {
 
     @Test
     void detailsThatCannotBeWrittenAreNotBufferedWithoutBound() {
-        StoreSettings settings = new StoreSettings(1 << 20, 1 << 20, /* runBytes= */ 1, 25);
+        StoreSettings settings = new StoreSettings(1 << 20, 1 << 20, /* runBytes= */ 1, 25, 0);
         List<String> messages = new ArrayList<>();
         for (RecordedHistory history : HISTORIES) {
             MemoryFileSystem files =

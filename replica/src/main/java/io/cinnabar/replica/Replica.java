@@ -125,7 +125,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 environment.nanoClock(),
                 environment.stateMachines().get());
         diskAdmission = new DiskAdmission(environment, settings, requests);
-        state = new StateHolder(environment, settings, storage.checkpoints(), core, observer, this::repairState);
+        state = new StateHolder(
+                environment, settings, storage.checkpoints(), storage.log(), core, observer, this::repairState);
         reads.setDetailsDamageCheck(() -> state.getDetailsDamage() != null);
         reads.setRetryIndex(state::getReadRetryIndex);
         maintenance = new Maintenance(

@@ -151,7 +151,7 @@ public final class Scrubber {
                 if (run.getLastId() > lastVerifiedId && run.getFirstId() <= endId) {
                     lastVerifiedId = run.getLastId();
                     run.verify(buffer);
-                    return buffer.getLength();
+                    return run.getContentBytes();
                 }
             }
             isFinished = true;

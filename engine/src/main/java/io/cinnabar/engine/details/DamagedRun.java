@@ -70,7 +70,7 @@ public final class DamagedRun {
     }
 
     public int getMeanRecordBytes() {
-        return run.getExtent().length() / run.getRecordCount();
+        return run.getContentBytes() / run.getRecordCount();
     }
 
     /** Blocks. */

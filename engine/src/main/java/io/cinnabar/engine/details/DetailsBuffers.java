@@ -1,9 +1,11 @@
 package io.cinnabar.engine.details;
 
 import io.cinnabar.storage.checkpoint.DetailsRecords;
+import io.cinnabar.storage.log.PayloadLocation;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,11 @@ final class DetailsBuffers {
         buffersByFirstId.put(id, buffer);
         openBuffer = buffer;
         return true;
+    }
+
+    /** See {@link DetailsBuffer#setLastSource}. It directly follows {@link #add}. */
+    void setLastSource(PayloadLocation payload, int offset) {
+        Objects.requireNonNull(openBuffer).setLastSource(payload, offset);
     }
 
     /** Returns the only buffer that can have {@code id}. */

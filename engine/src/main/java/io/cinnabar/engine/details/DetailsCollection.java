@@ -178,7 +178,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
                     return new Step(readBytes, 0);
                 }
                 sources.add(victim.run);
-                readBytes += victim.run.getExtent().length();
+                readBytes += victim.run.getContentBytes();
             } while (!isFinished() && canMerge(victim, victims.get(nextIndex)) && isOutputSmall(readBytes));
             details.replaceRuns(sources, writeRun(victims.subList(firstIndex, nextIndex)));
             boolean isFileDone = false;
@@ -220,15 +220,15 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
             return false;
         }
         input.truncate(0);
+        long[] liveIds = victim.liveIds.toLongArray();
+        Arrays.sort(liveIds);
         try {
             if (!victim.liveIds.isEmpty() || run.getLastId() > point.position()) {
-                run.readAll(input);
+                run.readNeededRecords(input, id -> id > point.position() || Arrays.binarySearch(liveIds, id) >= 0);
             }
         } finally {
             run.getFile().release();
         }
-        long[] liveIds = victim.liveIds.toLongArray();
-        Arrays.sort(liveIds);
         int next = 0;
         byte[] array = input.getArray();
         for (int offset = 0; offset < input.getLength(); offset += DetailsRecords.getRecordBytes(array, offset)) {

@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
  * block, so an engine calls the others from background tasks.
  */
 public interface DetailsStore {
+    /** Announces the log entry whose details the next calls of {@link #append} add. */
+    default void beginEntry(long index) {}
+
     /** Adds details with an id above all earlier ones. {@code checksum} is their CRC-32C. */
     void append(long id, byte[] array, int offset, int length, int checksum);
 

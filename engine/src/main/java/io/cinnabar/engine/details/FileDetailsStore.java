@@ -62,6 +62,11 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     /** See {@link Checkpoint#getCompletePosition}. */
     private final long basePosition;
 
+    private volatile @Nullable LogAdopter adopter;
+
+    /** Confined to the task that appends. */
+    private @Nullable PayloadSearch search;
+
     private volatile long retainedPosition;
     private volatile long oldestOpenIndex = Long.MAX_VALUE;
 
@@ -109,8 +114,22 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         }
     }
 
+    /** Lets new details stay in the log. No other store may use {@code newAdopter}. */
+    public void setAdopter(LogAdopter newAdopter) {
+        adopter = newAdopter;
+    }
+
+    @Override
+    public void beginEntry(long index) {
+        LogAdopter current = adopter;
+        search = current == null ? null : current.beginSearch(index);
+    }
+
     @Override
     public void append(long id, byte[] array, int offset, int length, int checksum) {
+        PayloadSearch currentSearch = search;
+        int payloadOffset =
+                currentSearch == null ? PayloadSearch.NOT_FOUND : currentSearch.findDetails(array, offset, length);
         boolean isFlushDue = false;
         boolean isOverLimit = false;
         synchronized (this) {
@@ -124,6 +143,9 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
                 isOverLimit = buffers.getCount() > MAX_BUFFER_COUNT;
                 isFlushDue = buffers.getCount() > FLUSH_BUFFER_COUNT && !isFlushScheduled;
                 isFlushScheduled |= isFlushDue;
+            }
+            if (currentSearch != null && payloadOffset != PayloadSearch.NOT_FOUND) {
+                buffers.setLastSource(currentSearch.getLocation(), payloadOffset);
             }
             lastId = id;
         }
@@ -554,6 +576,14 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
 
     /** Makes the next buffer start another file, so that the present one can be deleted once its runs have moved. */
     synchronized void closeFlushFile() {
+        LogAdopter current = adopter;
+        if (current != null) {
+            current.closeFile();
+        }
+        closeFlushAppender();
+    }
+
+    private synchronized void closeFlushAppender() {
         if (flushAppender != null) {
             flushAppender.close();
             flushAppender = null;
@@ -613,11 +643,14 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     }
 
     private void writeBuffer(DetailsBuffer buffer) {
-        DetailsRun run = null;
+        LogAdopter current = adopter;
+        DetailsRun run = current == null ? null : current.tryWriteRun(buffer, retainedPosition, flushedRecords);
         try {
-            buffer.writeRecords(retainedPosition, flushedRecords);
-            if (flushedRecords.getLength() > 0) {
-                run = DetailsRun.writeSynced(getFlushAppender(buffer), flushedRecords);
+            if (run == null) {
+                buffer.writeRecords(retainedPosition, flushedRecords);
+                if (flushedRecords.getLength() > 0) {
+                    run = DetailsRun.writeSynced(getFlushAppender(buffer), flushedRecords);
+                }
             }
         } catch (StorageException e) {
             closeFlushFile();
@@ -629,7 +662,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
     private synchronized FileAppender getFlushAppender(DetailsBuffer buffer) {
         FileAppender appender = flushAppender;
         if (appender == null || appender.getPurgeEpoch() != buffer.getPurgeEpoch()) {
-            closeFlushFile();
+            closeFlushAppender();
             appender = store.createDetailsAppender(/* isUrgent= */ false, buffer.getPurgeEpoch());
             flushAppender = appender;
         }

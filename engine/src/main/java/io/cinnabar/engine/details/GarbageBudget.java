@@ -6,15 +6,16 @@ package io.cinnabar.engine.details;
  * @param spareBytes by how much the garbage may grow; if negative, by how much it must shrink
  * @param headroomBytes how far {@code spareBytes} can fall below zero until the disk is full
  * @param usefulBytes the garbage that saves enough copying at the present load to be worth its space
+ * @param keptLogBytes the newest adopted log files, which the log retains anyway; 0 if none are being adopted
  */
-public record GarbageBudget(long spareBytes, long headroomBytes, long usefulBytes) {
+public record GarbageBudget(long spareBytes, long headroomBytes, long usefulBytes, long keptLogBytes) {
     public static final GarbageBudget UNLIMITED = withoutUrgency(Long.MAX_VALUE);
 
     private static final int NORMAL_AMPLIFICATION = 4;
     private static final int FULL_DISK_AMPLIFICATION = 64;
 
     public GarbageBudget(long spareBytes, long headroomBytes) {
-        this(spareBytes, headroomBytes, Long.MAX_VALUE);
+        this(spareBytes, headroomBytes, Long.MAX_VALUE, 0);
     }
 
     /** Returns a budget whose collections copy no more for each byte freed than those of a large disk. */
@@ -23,11 +24,15 @@ public record GarbageBudget(long spareBytes, long headroomBytes, long usefulByte
     }
 
     public GarbageBudget subtractBytes(long byteCount) {
-        return new GarbageBudget(spareBytes - byteCount, headroomBytes, usefulBytes);
+        return new GarbageBudget(spareBytes - byteCount, headroomBytes, usefulBytes, keptLogBytes);
     }
 
     public GarbageBudget withUsefulBytes(long byteCount) {
-        return new GarbageBudget(spareBytes, headroomBytes, byteCount);
+        return new GarbageBudget(spareBytes, headroomBytes, byteCount, Math.min(keptLogBytes, byteCount));
+    }
+
+    public GarbageBudget withKeptLogBytes(long byteCount) {
+        return new GarbageBudget(spareBytes, headroomBytes, usefulBytes, byteCount);
     }
 
     /**

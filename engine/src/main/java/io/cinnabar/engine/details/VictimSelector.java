@@ -35,11 +35,14 @@ final class VictimSelector {
     /** A collection may always copy this many records. */
     private static final int MIN_RECORD_LIMIT = 2 << 20;
 
+    /** An adopted log file that would cost more than this to empty stays, and the log creates another. */
+    private static final int MAX_RETURN_AMPLIFICATION = 2;
+
     private final StoreSettings settings;
     private final List<FileUsage> usages;
     private final long lastId;
     private long stateBytes;
-    private long garbageBytes;
+
     private long liveRecordCount;
 
     /** The sums over the runs of one file. Headers and padding count as live in proportion to the details. */
@@ -56,7 +59,12 @@ final class VictimSelector {
 
         /** Includes the runs that have been replaced. */
         long getGarbageBytes() {
-            return Math.max(0, file.getLength() - liveBytes);
+            return Math.max(0, file.getLength() + getLogBytes() - liveBytes);
+        }
+
+        long getLogBytes() {
+            DataFile logFile = file.getLogFile();
+            return logFile == null ? 0 : logFile.getLength();
         }
     }
 
@@ -68,8 +76,7 @@ final class VictimSelector {
         for (DetailsRun run : runs) {
             FileUsage usage = usagesByFile.computeIfAbsent(run.getFile(), FileUsage::new);
             double liveShare = 1 - (double) garbageFunction.applyAsInt(run) / run.getDetailsBytes();
-            usage.liveBytes +=
-                    Math.round(liveShare * BitUtil.align(run.getExtent().length(), FileSystem.BLOCK_BYTES));
+            usage.liveBytes += Math.round(liveShare * BitUtil.align(run.getContentBytes(), FileSystem.BLOCK_BYTES));
             usage.liveRecordCount += Math.round(liveShare * run.getRecordCount());
             usage.recordCount += run.getRecordCount();
             usage.idSum += (run.getFirstId() + run.getLastId()) / 2.0 * run.getRecordCount();
@@ -79,14 +86,15 @@ final class VictimSelector {
         stateBytes = imageBytes;
         for (FileUsage usage : usages) {
             stateBytes += usage.liveBytes;
-            garbageBytes += usage.getGarbageBytes();
             liveRecordCount += usage.liveRecordCount;
         }
     }
 
-    /** Returns the cheapest files if there is too much garbage, and then some expired files if {@code mayPurge}. */
+    /** Returns the adopted log files that are due, the cheapest files if there is too much garbage, and then some expired files if {@code mayPurge}. */
     SequencedSet<DataFile> selectFiles(GarbageBudget budget, boolean mayPurge) {
-        SequencedSet<DataFile> files = selectSparseFiles(budget);
+        SequencedSet<DataFile> files = new LinkedHashSet<>();
+        List<FileUsage> otherUsages = selectLogFiles(budget.keptLogBytes(), files);
+        files.addAll(selectSparseFiles(otherUsages, budget));
         long remainingBytes = Math.max(stateBytes / STATE_DIVISOR, settings.fileBytes());
         long remainingCount = getRecordLimit();
         for (FileUsage usage : usages) {
@@ -99,7 +107,32 @@ final class VictimSelector {
         return files;
     }
 
-    private SequencedSet<DataFile> selectSparseFiles(GarbageBudget budget) {
+    /** Adds the files that the log is about to recycle to {@code target}, and returns those that it does not need. */
+    private List<FileUsage> selectLogFiles(long keptLogBytes, SequencedSet<DataFile> target) {
+        List<FileUsage> otherUsages = new ArrayList<>();
+        long newerBytes = usages.stream().mapToLong(FileUsage::getLogBytes).sum();
+        long remainingCount = getRecordLimit();
+        for (FileUsage usage : usages) {
+            newerBytes -= usage.getLogBytes();
+            if (usage.getLogBytes() == 0 || keptLogBytes == 0) {
+                otherUsages.add(usage);
+            } else if (newerBytes >= keptLogBytes) {
+                if (usage.liveBytes <= MAX_RETURN_AMPLIFICATION * usage.getGarbageBytes()
+                        && !usage.file.isDamaged()
+                        && remainingCount > 0) {
+                    target.add(usage.file);
+                    remainingCount -= usage.liveRecordCount;
+                } else {
+                    otherUsages.add(usage);
+                }
+            }
+        }
+        return otherUsages;
+    }
+
+    private SequencedSet<DataFile> selectSparseFiles(List<FileUsage> choices, GarbageBudget budget) {
+        long garbageBytes =
+                choices.stream().mapToLong(FileUsage::getGarbageBytes).sum();
         SequencedSet<DataFile> files = new LinkedHashSet<>();
         long allowedBytes = Math.min(
                 stateBytes * settings.garbagePercent() / 100,
@@ -112,7 +145,7 @@ final class VictimSelector {
         long freedBytes = 0;
         long remainingCount = getRecordLimit();
         double maxAmplification = budget.computeMaxAmplification();
-        for (FileUsage usage : listCandidates(maxAmplification)) {
+        for (FileUsage usage : listCandidates(choices, maxAmplification)) {
             if ((freedBytes < excessBytes || usage.liveBytes == 0) && remainingCount > 0) {
                 files.add(usage.file);
                 freedBytes += usage.getGarbageBytes();
@@ -129,13 +162,13 @@ final class VictimSelector {
      * Young details die fastest, so a young file gains most from waiting; see journal/bytes-written.md. Sorts by a copy of the
      * keys, since a file may grow meanwhile.
      */
-    private List<FileUsage> listCandidates(double maxAmplification) {
+    private List<FileUsage> listCandidates(List<FileUsage> choices, double maxAmplification) {
         record Candidate(FileUsage usage, double amplification) {
             double computeCost(long lastId) {
                 return amplification / Math.sqrt(1 + lastId - usage.idSum / usage.recordCount);
             }
         }
-        return usages.stream()
+        return choices.stream()
                 .map(usage -> new Candidate(usage, (double) usage.liveBytes / usage.getGarbageBytes()))
                 .filter(candidate -> candidate.amplification <= maxAmplification && !candidate.usage.file.isDamaged())
                 .sorted(Comparator.comparingDouble(candidate -> candidate.computeCost(lastId)))

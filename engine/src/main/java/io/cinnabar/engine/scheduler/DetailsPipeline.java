@@ -181,6 +181,7 @@ final class DetailsPipeline {
         long byteCount = 0;
         for (Batch batch : batches) {
             byteCount += getBacklogBytes(batch);
+            store.beginEntry(batch.point.index());
             batch.output.forEachNote((output, note) -> {
                 long id = output.getId(note);
                 long argument = output.getArgument(note);

@@ -220,13 +220,13 @@ class CheckpointDamageTests {
     @Test
     void unknownVersionIsRefusedWithoutDeletingFiles() {
         byte[] manifest = disk.readFile(CheckpointStore.MANIFEST_NAME);
-        Bytes.putInt(manifest, 8, 4);
-        Bytes.putInt(manifest, 12, ~4);
+        Bytes.putInt(manifest, 8, 5);
+        Bytes.putInt(manifest, 12, ~5);
         disk.replaceFile(CheckpointStore.MANIFEST_NAME, manifest);
         List<String> names = disk.listFiles();
         assertThatThrownBy(() -> CheckpointStore.open(disk, StoreSettings.TINY, Runnable::run))
                 .isExactlyInstanceOf(StorageException.class)
-                .hasMessageContaining("actual version=4");
+                .hasMessageContaining("actual version=5");
         assertThat(disk.listFiles()).isEqualTo(names);
     }
 

@@ -115,7 +115,7 @@ final class ScrubberTests {
     private static String storeWrongRun(CheckpointStore store, Checkpoint base, int runIndex) {
         List<DetailsRun> runs = new ArrayList<>(base.getDetailsRuns());
         ByteWriter records = new ByteWriter();
-        runs.get(runIndex).readAll(records);
+        runs.get(runIndex).readNeededRecords(records, _ -> true);
         records.getArray()[records.getLength() - 1]++;
         try (FileAppender appender = store.createDetailsAppender(/* isUrgent= */ true, 0);
                 CheckpointWriter writer = store.createWriter(base, base.getPoint(), FormatVersion.CURRENT)) {

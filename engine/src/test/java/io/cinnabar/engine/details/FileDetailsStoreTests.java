@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileDetailsStoreTests {
-    private static final StoreSettings SETTINGS = new StoreSettings(1 << 20, 4096, 256 << 10, 100);
+    private static final StoreSettings SETTINGS = new StoreSettings(1 << 20, 4096, 256 << 10, 100, 0);
     private static final long[] IDS =
             LongStream.rangeClosed(1, 6000).map(number -> 3 * number).toArray();
     private static final long POSITION = IDS[IDS.length - 1];
@@ -92,7 +92,7 @@ class FileDetailsStoreTests {
                 details,
                 new DetailsCollection.MarkedState(createPoint(POSITION), 0, 0),
                 DetailsRun::getGarbageBytes,
-                new GarbageBudget(spareBytes, /* headroomBytes= */ 1_000_000, usefulBytes),
+                new GarbageBudget(spareBytes, /* headroomBytes= */ 1_000_000, usefulBytes, 0),
                 DetailsCollection.Order.BY_ID)) {
             if (collection != null) {
                 Arrays.stream(liveIds).forEach(id -> collection.accept(id, 0));
@@ -136,7 +136,7 @@ class FileDetailsStoreTests {
     void writesAreLongerOnlyWhileManyBuffersWait() {
         ArrayDeque<Runnable> tasks = new ArrayDeque<>();
         MemoryFileSystem largeDisk = new MemoryFileSystem(3);
-        StoreSettings settings = new StoreSettings(64 << 20, 4096, 1 << 20, 25);
+        StoreSettings settings = new StoreSettings(64 << 20, 4096, 1 << 20, 25, 0);
         List<Long> operationCounts = new ArrayList<>();
         try (CheckpointStore checkpoints = CheckpointStore.open(largeDisk, settings, Runnable::run);
                 FileDetailsStore slow =

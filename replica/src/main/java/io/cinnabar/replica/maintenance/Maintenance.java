@@ -198,6 +198,10 @@ public final class Maintenance {
         if (!raft.isMetadataDurable()) {
             return;
         }
+        if (recovery.isRepairing()) {
+            // The checkpoint may share its details with log files, and the repair replaces those too.
+            storage.log().discardBefore(storage.log().getLastReadableIndex(), Long.MAX_VALUE);
+        }
         Checkpoint checkpoint = store.acquire();
         background.execute(() -> {
             try (checkpoint) {

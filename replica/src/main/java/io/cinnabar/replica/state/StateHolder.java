@@ -2,11 +2,13 @@ package io.cinnabar.replica.state;
 
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EngineExecutors;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.PartitionSource;
 import io.cinnabar.engine.checkpoint.Checkpointer;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.event.EventStore;
+import io.cinnabar.engine.details.LogAdopter;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.VersionClosedException;
 import io.cinnabar.engine.partition.MemoryUsage;
@@ -24,6 +26,7 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
+import io.cinnabar.storage.log.Log;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,9 +43,13 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     /** Each digest in progress occupies a background thread, and makes the images keep undo logs. */
     private static final int MAX_RUNNING_DIGESTS = 2;
 
+    /** Details leave a log file after this fraction of its retention. That takes up to three checkpoint intervals. */
+    private static final int KEPT_LOG_DIVISOR = 4;
+
     private final ReplicaEnvironment environment;
     private final ReplicaSettings settings;
     private final CheckpointStore store;
+    private final Log log;
     private final Executor core;
     private final ReplicaObserver observer;
     private final Consumer<String> damageListener;
@@ -53,6 +60,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private volatile Engine engine;
     private EventStore events = EventStore.NONE;
     private @Nullable FileDetailsStore details;
+    private @Nullable LogAdopter adopter;
     private @Nullable DamagedFileException detailsDamage;
     private boolean isRepairingDetails;
     private int detailsRepairCount;
@@ -74,12 +82,14 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
             ReplicaEnvironment environment,
             ReplicaSettings settings,
             CheckpointStore store,
+            Log log,
             Executor core,
             ReplicaObserver observer,
             Consumer<String> damageListener) {
         this.environment = environment;
         this.settings = settings;
         this.store = store;
+        this.log = log;
         this.core = core;
         this.observer = observer;
         this.damageListener = damageListener;
@@ -204,6 +214,8 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         FileDetailsStore newDetails = new FileDetailsStore(
                 store, base, environment.executors().background(), damage -> reportDamage(generation, damage));
         details = newDetails;
+        adopter = new LogAdopter(store, log);
+        newDetails.setAdopter(adopter);
         history = new StateHistory(point);
         setDetailsDamage(base.getDetailsRuns().stream()
                 .map(run -> run.getFile().getDamage())
@@ -277,7 +289,15 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
 
     public void setDiskBudget(DiskBudget budget) {
         storeBudget = budget.getGarbageBudget().subtractBytes(budget.logBytes() - store.getDiskBytes());
-        checkpointer.setDiskSpace(budget.getGarbageBudget(), budget.isShort());
+        long retentionBytes = settings.log().retentionBytes();
+        boolean mayAdopt =
+                environment.version().getCurrent() >= FormatVersion.V7 && budget.getLogLimitBytes() >= retentionBytes;
+        if (adopter != null) {
+            adopter.setEnabled(mayAdopt);
+        }
+        checkpointer.setDiskSpace(
+                budget.getGarbageBudget().withKeptLogBytes(mayAdopt ? retentionBytes / KEPT_LOG_DIVISOR : 0),
+                budget.isShort());
     }
 
     /**

@@ -31,6 +31,8 @@ import io.cinnabar.storage.checkpoint.DetailsRecords;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.storage.log.Log;
+import io.cinnabar.storage.log.LogSettings;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -216,6 +218,13 @@ class StateHolderTests implements PeerTransport {
                 1,
                 ClusterVersion.createUnstored());
         ReplicaSettings settings = ReplicaSettings.create(SchedulerKind.CHAIN, 1, RouteChoice.AUTO, 1L << 28, 1L << 30);
-        return new StateHolder(environment, settings, store, executor, ReplicaObserver.NONE, damageReports::add);
+        return new StateHolder(
+                environment,
+                settings,
+                store,
+                Log.openWithoutCheckpoint(fileSystem, LogSettings.DEFAULT).log(),
+                executor,
+                ReplicaObserver.NONE,
+                damageReports::add);
     }
 }

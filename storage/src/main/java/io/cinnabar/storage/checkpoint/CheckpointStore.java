@@ -82,16 +82,17 @@ public final class CheckpointStore implements AutoCloseable {
 
     /** Returns whether a file of this name holds lines or details. The bytes that a manifest lists never change. */
     public static boolean isDataFile(String name) {
-        return DataFile.Kind.LINES.parseId(name) >= 0 || DataFile.Kind.DETAILS.parseId(name) >= 0;
+        return DataFile.Kind.LINES.parseId(name) >= 0 || isDetailsFile(name);
     }
 
     public static boolean isDetailsFile(String path) {
         return parseDetailsFileId(path) >= 0;
     }
 
-    /** Returns the {@link DataFile#getId} of a file of details, or -1 for any other path. */
+    /** Returns the {@link DataFile#getId} of a file of details or of its log file, or -1 for any other path. */
     public static long parseDetailsFileId(String path) {
-        return DataFile.Kind.DETAILS.parseId(path.substring(path.lastIndexOf('/') + 1));
+        String name = path.substring(path.lastIndexOf('/') + 1);
+        return Math.max(DataFile.Kind.DETAILS.parseId(name), DataFile.Kind.LOG.parseId(name));
     }
 
     public StoreSettings getSettings() {
@@ -352,9 +353,13 @@ public final class CheckpointStore implements AutoCloseable {
     /** Adds a reference to {@code checkpoint}, unless it throws before the disk may refer to it. */
     private void replaceManifest(String name, Checkpoint checkpoint) {
         Set<String> listedNames = new HashSet<>();
-        checkpoint
-                .getManifest()
-                .forEachExtent(extent -> listedNames.add(extent.file().getName()));
+        checkpoint.getManifest().forEachExtent(extent -> {
+            listedNames.add(extent.file().getName());
+            DataFile logFile = extent.file().getLogFile();
+            if (logFile != null) {
+                listedNames.add(logFile.getName());
+            }
+        });
         fileSystem.restoreLostFiles(listedNames::contains);
         try (FileHandle file = fileSystem.create(TEMPORARY_NAME)) {
             checkpoint.getManifest().write(file);
@@ -471,10 +476,7 @@ public final class CheckpointStore implements AutoCloseable {
     private Checkpoint readCheckpoint(String name, List<DataFile> files, List<DamagedFileException> damages) {
         int existingCount = files.size();
         try (FileHandle file = fileSystem.open(name)) {
-            return new Checkpoint(Manifest.read(
-                    file,
-                    id -> dataFiles.resolve(DataFile.Kind.LINES, id, files),
-                    id -> dataFiles.resolve(DataFile.Kind.DETAILS, id, files)));
+            return new Checkpoint(Manifest.read(file, (kind, id) -> dataFiles.resolve(kind, id, files)));
         } finally {
             for (DataFile missingFile : files.subList(existingCount, files.size())) {
                 damages.add(missingFile.reportMissing());

@@ -20,7 +20,10 @@ public final class DataFile {
     /** What a file holds. Lines and details have different lifetimes, so they never share one. */
     enum Kind {
         LINES(".lines"),
-        DETAILS(".details");
+        DETAILS(".details"),
+
+        /** A second name of a log file, into which the runs of the details file with the same id point. */
+        LOG(".details-log");
 
         private static final String NAME_PREFIX = "checkpoint-";
 
@@ -65,6 +68,9 @@ public final class DataFile {
     private volatile @Nullable FileHandle handle;
     private volatile boolean isMissing;
 
+    /** The {@link Kind#LOG} file, which this one retains, and whose damage counts as its own. */
+    private volatile @Nullable DataFile logFile;
+
     /** Serializes syncs, so that a failure is seen by every caller whose writes it may have lost. */
     private final Object syncLock = new Object();
 
@@ -88,17 +94,48 @@ public final class DataFile {
     public void release() {
         if (referenceCount.decrementAndGet() == 0) {
             owner.deleteLater(this);
+            DataFile linked = logFile;
+            if (linked != null) {
+                linked.release();
+            }
         }
     }
 
     /** Returns whether a read has returned wrong bytes, or has failed and not succeeded since. */
     public boolean isDamaged() {
-        return damage != null || failedRead.get() != null;
+        DataFile linked = logFile;
+        return damage != null || failedRead.get() != null || (linked != null && linked.isDamaged());
     }
 
     /** Returns the last result of {@link #reportDamage}, or null. */
     public @Nullable DamagedFileException getDamage() {
-        return damage;
+        DataFile linked = logFile;
+        return damage != null || linked == null ? damage : linked.getDamage();
+    }
+
+    /** Returns the second name of the log file that holds most of this file's details, or null. */
+    public @Nullable DataFile getLogFile() {
+        return logFile;
+    }
+
+    /** Takes over the caller's reference to {@code file}. */
+    void setLogFile(DataFile file) {
+        logFile = file;
+    }
+
+    /**
+     * Gives the log file {@code logName} a second name as {@link #getLogFile}, unless this file has one. Returns whether the
+     * two names lead to the same bytes, which ends when another program deletes either. Blocks.
+     */
+    boolean tryLinkLogFile(String logName) {
+        DataFile linked = logFile;
+        if (linked == null) {
+            linked = owner.createLogFile(id, purgeEpoch);
+            logFile = linked;
+            fileSystem.link(logName, linked.name);
+        }
+        return fileSystem.getIdentity(logName).inode()
+                == fileSystem.getIdentity(linked.name).inode();
     }
 
     /** Returns whether the file may hold bytes that the state dropped before the last purge began. */
@@ -130,7 +167,7 @@ public final class DataFile {
 
     /** Returns whether this file holds details, and is not being deleted. */
     boolean hasDetailsInUse() {
-        return referenceCount.get() > 0 && name.endsWith(Kind.DETAILS.suffix);
+        return referenceCount.get() > 0 && !name.endsWith(Kind.LINES.suffix);
     }
 
     public long getId() {

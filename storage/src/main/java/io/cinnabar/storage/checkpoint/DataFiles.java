@@ -42,6 +42,11 @@ final class DataFiles {
         return add(kind, nextId, filePurgeEpoch);
     }
 
+    /** Returns the {@link DataFile.Kind#LOG} file for the file of details with {@code id}, with one reference. */
+    synchronized DataFile createLogFile(long id, int filePurgeEpoch) {
+        return add(DataFile.Kind.LOG, id, filePurgeEpoch);
+    }
+
     /** Returns a file that a manifest lists. One that does not exist is registered and added to {@code missing}. */
     synchronized DataFile resolve(DataFile.Kind kind, long id, List<DataFile> missing) {
         DataFile file = filesByName.get(kind.formatName(id));

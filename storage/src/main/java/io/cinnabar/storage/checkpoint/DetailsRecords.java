@@ -22,6 +22,17 @@ public final class DetailsRecords {
         target.writeLong(id).writeInt(length).writeInt(checksum ^ hashId(id));
     }
 
+    /** Writes the header at {@code offset} for the bytes that follow it up to {@code endOffset}. */
+    static void fillHeader(byte[] array, int offset, int endOffset, long id) {
+        int length = endOffset - offset - HEADER_BYTES;
+        Bytes.putLong(array, offset, id);
+        Bytes.putInt(array, offset + LENGTH_OFFSET, length);
+        Bytes.putInt(
+                array,
+                offset + CHECKSUM_OFFSET,
+                Extent.computeChecksum(array, offset + HEADER_BYTES, length) ^ hashId(id));
+    }
+
     public static long getId(byte[] array, int offset) {
         return Bytes.getLong(array, offset);
     }

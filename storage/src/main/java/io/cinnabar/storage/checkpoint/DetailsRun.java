@@ -6,8 +6,9 @@ import io.cinnabar.protocol.Bytes;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.StorageException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * need the file to be retained, and throw {@link DamagedFileException}.
  *
  * <p>The index has an {@code i64 id, i32 offset} for the first record of each block, and then its CRC-32C.
+ *
+ * <p>The records of a run that {@link #isInLogFile} are {@link DetailsLocators}, which its reads resolve.
  */
 public final class DetailsRun {
     static final int ENCODED_BYTES = Extent.ENCODED_BYTES + 2 * Long.BYTES + 3 * Integer.BYTES;
@@ -31,15 +34,29 @@ public final class DetailsRun {
     /** Bounds the scratch space of a bulk read. */
     private static final int MAX_READ_BYTES = 1 << 20;
 
+    private static final ThreadLocal<ByteWriter> LOCATOR_SCRATCH = ThreadLocal.withInitial(ByteWriter::new);
+
     private final Extent extent;
     private final long firstId;
     private final long lastId;
     private final int recordBytes;
     private final int recordCount;
+    private final @Nullable Located located;
     private final AtomicInteger garbageBytes;
     private volatile byte @Nullable [] loadedIndex;
 
-    private DetailsRun(Extent extent, long firstId, long lastId, int recordBytes, int recordCount, int garbageBytes) {
+    /** The size of the details that locators refer to, and their end in the log file. */
+    private record Located(int detailsBytes, int endPosition) {}
+
+    private DetailsRun(
+            Extent extent,
+            long firstId,
+            long lastId,
+            int recordBytes,
+            int recordCount,
+            int garbageBytes,
+            @Nullable Located located) {
+        this.located = located;
         this.extent = extent;
         this.firstId = firstId;
         this.lastId = lastId;
@@ -53,6 +70,10 @@ public final class DetailsRun {
      * receives a reference to the run's file.
      */
     public static DetailsRun write(FileAppender appender, ByteWriter records) {
+        return writeRecords(appender, records, null);
+    }
+
+    private static DetailsRun writeRecords(FileAppender appender, ByteWriter records, @Nullable Located located) {
         int recordBytes = records.getLength();
         int recordCount = 0;
         long id = 0;
@@ -67,7 +88,8 @@ public final class DetailsRun {
         records.writeInt(Extent.computeChecksum(records.getArray(), recordBytes, records.getLength() - recordBytes));
         byte[] array = records.getArray();
         Extent extent = appender.append(array, 0, records.getLength());
-        DetailsRun run = new DetailsRun(extent, DetailsRecords.getId(array, 0), id, recordBytes, recordCount, 0);
+        DetailsRun run =
+                new DetailsRun(extent, DetailsRecords.getId(array, 0), id, recordBytes, recordCount, 0, located);
         run.loadedIndex = Arrays.copyOfRange(array, recordBytes, records.getLength());
         return run;
     }
@@ -82,6 +104,42 @@ public final class DetailsRun {
             throw e;
         }
         return run;
+    }
+
+    /**
+     * Is {@link #writeSynced} for {@link DetailsLocators} that point into synced bytes of the log file {@code logName}, as all earlier
+     * runs of {@code appender} must. Returns null if the run's file no longer leads to that log file.
+     */
+    public static @Nullable DetailsRun tryWriteLocators(FileAppender appender, ByteWriter locators, String logName) {
+        byte[] array = locators.getArray();
+        int detailsBytes = 0;
+        long endPosition = 0;
+        for (int offset = 0; offset < locators.getLength(); offset += DetailsRecords.getRecordBytes(array, offset)) {
+            detailsBytes += DetailsLocators.getDetailsLength(array, offset);
+            endPosition = Math.max(endPosition, DetailsLocators.getEndPosition(array, offset));
+        }
+        DetailsRun run = writeRecords(appender, locators, new Located(detailsBytes, Math.toIntExact(endPosition)));
+        boolean isLinked = false;
+        try {
+            run.extent.sync();
+            isLinked = run.getFile().tryLinkLogFile(logName);
+            run.getLogFile().includeStoredBytes(endPosition);
+        } finally {
+            if (!isLinked) {
+                run.getFile().release();
+            }
+        }
+        return isLinked ? run : null;
+    }
+
+    /** Returns whether the details stay in the {@link DataFile#getLogFile} of the run's file. */
+    public boolean isInLogFile() {
+        return located != null;
+    }
+
+    /** Returns about the size that the run has with its details in it. */
+    public int getContentBytes() {
+        return located == null ? extent.length() : located.detailsBytes + recordCount * DetailsRecords.HEADER_BYTES;
     }
 
     public Extent getExtent() {
@@ -106,7 +164,7 @@ public final class DetailsRun {
 
     /** Returns the bytes of the details, without their headers. */
     public int getDetailsBytes() {
-        return recordBytes - recordCount * DetailsRecords.HEADER_BYTES;
+        return located == null ? recordBytes - recordCount * DetailsRecords.HEADER_BYTES : located.detailsBytes;
     }
 
     /** Returns an estimate of the part of {@link #getDetailsBytes} that no segment refers to. */
@@ -123,7 +181,7 @@ public final class DetailsRun {
     public DetailsRun truncate(long position) {
         return position >= lastId
                 ? this
-                : new DetailsRun(extent, firstId, position, recordBytes, recordCount, getGarbageBytes());
+                : new DetailsRun(extent, firstId, position, recordBytes, recordCount, getGarbageBytes(), located);
     }
 
     /**
@@ -131,6 +189,10 @@ public final class DetailsRun {
      * that of the extent also covers bytes that changed in memory before they were written.
      */
     public void verify(ByteWriter scratch) {
+        if (isInLogFile()) {
+            readNeededRecords(scratch, _ -> true);
+            return;
+        }
         extent.read(scratch);
         byte[] array = scratch.getArray();
         for (int offset = 0; offset < recordBytes; offset += DetailsRecords.getRecordBytes(array, offset)) {
@@ -138,8 +200,26 @@ public final class DetailsRun {
         }
     }
 
-    /** Replaces the content of {@code target} by the records up to the last id. */
-    public void readAll(ByteWriter target) {
+    /** Replaces the content of {@code target} by the records up to the last id. It may omit those that are not needed. */
+    public void readNeededRecords(ByteWriter target, LongPredicate isNeeded) {
+        DetailsLocators locators = createLocators(/* isBulkRead= */ true);
+        if (locators == null) {
+            readOwnRecords(target);
+            return;
+        }
+        ByteWriter scratch = LOCATOR_SCRATCH.get();
+        readOwnRecords(scratch);
+        target.truncate(0);
+        byte[] array = scratch.getArray();
+        for (int offset = 0; offset < scratch.getLength(); offset += DetailsRecords.getRecordBytes(array, offset)) {
+            if (isNeeded.test(DetailsRecords.getId(array, offset))) {
+                requireIntact(array, offset);
+                locators.appendDetailsRecord(array, offset, target);
+            }
+        }
+    }
+
+    private void readOwnRecords(ByteWriter target) {
         extent.read(target);
         byte[] array = target.getArray();
         int end = 0;
@@ -155,10 +235,18 @@ public final class DetailsRun {
         int block = findBlock(index, id);
         readBlocks(index, block, block, scratch, /* isCached= */ true);
         int offset = findRecord(scratch.getArray(), 0, scratch.getLength(), id);
-        if (offset < 0 || DetailsRecords.getLength(scratch.getArray(), offset) != length) {
+        ByteWriter source = scratch;
+        DetailsLocators locators = createLocators(/* isBulkRead= */ false);
+        if (offset >= 0 && locators != null) {
+            source = LOCATOR_SCRATCH.get();
+            source.truncate(0);
+            locators.appendDetailsRecord(scratch.getArray(), offset, source);
+            offset = 0;
+        }
+        if (offset < 0 || DetailsRecords.getLength(source.getArray(), offset) != length) {
             throw reportAbsence(id);
         }
-        System.arraycopy(scratch.getArray(), offset + DetailsRecords.HEADER_BYTES, target, targetOffset, length);
+        System.arraycopy(source.getArray(), offset + DetailsRecords.HEADER_BYTES, target, targetOffset, length);
     }
 
     /**
@@ -192,6 +280,7 @@ public final class DetailsRun {
         }
         byte[] array = scratch.getArray();
         int readOffset = getBlockOffset(index, block);
+        DetailsLocators locators = createLocators(/* isBulkRead= */ endIndex - fromIndex > 1);
         int next = fromIndex;
         for (int offset = 0; next < endIndex && target.getLength() < minLength; next++) {
             // Each search stays within one block, so that a damaged length hides only the rest of that.
@@ -201,7 +290,11 @@ public final class DetailsRun {
                 int recordOffset = findRecord(array, offset, getBlockOffset(index, block + 1) - readOffset, ids[next]);
                 if (recordOffset >= 0) {
                     offset = recordOffset + DetailsRecords.getRecordBytes(array, recordOffset);
-                    target.writeBytes(array, recordOffset, offset - recordOffset);
+                    if (locators == null) {
+                        target.writeBytes(array, recordOffset, offset - recordOffset);
+                    } else {
+                        locators.appendDetailsRecord(array, recordOffset, target);
+                    }
                 } else if (!handler.skipAbsent(ids[next])) {
                     break;
                 }
@@ -217,20 +310,25 @@ public final class DetailsRun {
         return getFile().reportDamage(extent.offset(), "the run lacks the details with id=%d".formatted(id));
     }
 
-    void encode(ByteWriter writer) {
+    void encode(ByteWriter writer, boolean hasLogFiles) {
         extent.encode(writer);
         writer.writeLong(firstId).writeLong(lastId).writeInt(recordBytes).writeInt(recordCount);
         writer.writeInt(getGarbageBytes());
+        if (hasLogFiles) {
+            writer.writeInt(located == null ? 0 : located.detailsBytes)
+                    .writeInt(located == null ? 0 : located.endPosition);
+        }
     }
 
-    static DetailsRun decode(ByteReader reader, LongFunction<DataFile> filesById) {
+    static DetailsRun decode(ByteReader reader, Manifest.FileResolver files, boolean hasLogFiles) {
         DetailsRun run = new DetailsRun(
-                Extent.decode(reader, filesById),
+                Extent.decode(reader, id -> files.resolveFile(DataFile.Kind.DETAILS, id)),
                 reader.readLong(),
                 reader.readLong(),
                 reader.readInt(),
                 reader.readInt(),
-                reader.readInt());
+                reader.readInt(),
+                hasLogFiles ? decodeLocated(reader) : null);
         Manifest.require(
                 run.firstId <= run.lastId
                         && run.recordCount > 0
@@ -238,7 +336,31 @@ public final class DetailsRun {
                         && run.extent.length() - run.recordBytes > ENTRY_BYTES
                         && run.getGarbageBytes() >= 0,
                 "a run of details");
+        if (run.located != null) {
+            if (run.getFile().getLogFile() == null) {
+                DataFile logFile =
+                        files.resolveFile(DataFile.Kind.LOG, run.getFile().getId());
+                logFile.retain();
+                run.getFile().setLogFile(logFile);
+            }
+            run.getLogFile().includeStoredBytes(run.located.endPosition);
+        }
         return run;
+    }
+
+    private static @Nullable Located decodeLocated(ByteReader reader) {
+        Located located = new Located(reader.readInt(), reader.readInt());
+        Manifest.require(located.detailsBytes >= 0 && located.endPosition >= 0, "a run in a log file");
+        return located.detailsBytes == 0 ? null : located;
+    }
+
+    private DataFile getLogFile() {
+        return Objects.requireNonNull(getFile().getLogFile());
+    }
+
+    /** Returns null unless the run {@link #isInLogFile}. */
+    private @Nullable DetailsLocators createLocators(boolean isBulkRead) {
+        return located == null ? null : new DetailsLocators(getLogFile(), located.endPosition, isBulkRead);
     }
 
     /** Returns the offset of the verified record of {@code id} between the offsets, or -1 if no damage can hide it. */

@@ -10,15 +10,18 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Reads the extents that a manifest lists in some files. Several threads keep the disk busy. */
 final class ExtentVerifier {
     private static final int BACKGROUND_TASK_COUNT = 5;
 
-    private final Queue<Extent> unclaimed = new ConcurrentLinkedQueue<>();
+    private final Queue<Check> unclaimed = new ConcurrentLinkedQueue<>();
     private final Queue<StorageException> failures = new ConcurrentLinkedQueue<>();
     private final Semaphore verified = new Semaphore(0);
+
+    private record Check(DataFile file, Consumer<ByteWriter> reader) {}
 
     private ExtentVerifier() {}
 
@@ -31,9 +34,14 @@ final class ExtentVerifier {
         ExtentVerifier verifier = new ExtentVerifier();
         manifest.forEachExtent(extent -> {
             if (fileFilter.test(extent.file())) {
-                verifier.unclaimed.add(extent);
+                verifier.unclaimed.add(new Check(extent.file(), extent::read));
             }
         });
+        for (DetailsRun run : manifest.runs()) {
+            if (run.isInLogFile() && fileFilter.test(run.getFile())) {
+                verifier.unclaimed.add(new Check(run.getFile(), run::verify));
+            }
+        }
         int extentCount = verifier.unclaimed.size();
         for (int task = 0; task < BACKGROUND_TASK_COUNT; task++) {
             background.execute(verifier::verifyUnclaimed);
@@ -54,10 +62,10 @@ final class ExtentVerifier {
 
     private void verifyUnclaimed() {
         ByteWriter buffer = new ByteWriter();
-        for (Extent extent; (extent = unclaimed.poll()) != null; ) {
+        for (Check check; (check = unclaimed.poll()) != null; ) {
             try {
-                if (!extent.file().isDamaged()) {
-                    extent.read(buffer);
+                if (!check.file.isDamaged()) {
+                    check.reader.accept(buffer);
                 }
             } catch (StorageException e) {
                 failures.add(e);

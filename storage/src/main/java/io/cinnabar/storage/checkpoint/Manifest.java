@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 
 /**
  * The index of a checkpoint, and its encoding, which docs/checkpoints.md describes.
@@ -30,12 +29,21 @@ record Manifest(
     /** Equals version 2, but the backup command of an earlier release refuses it, and cannot mislabel a later state. */
     static final int VERSION = 3;
 
+    /** Only a manifest with a run that points into a log file has this version. */
+    static final int LOG_FILES_VERSION = 4;
+
     private static final int MIN_VERSION = 2;
     static final Manifest EMPTY = new Manifest(
             LogPoint.ORIGIN, 0, 0, 0, Collections.nCopies(Checkpoint.PARTITION_COUNT, StoredImage.NONE), List.of());
 
     private static final long MAGIC = 0x54464e4d_424e4e43L; // "CNNBMNFT"
     private static final int MAX_FILE_BYTES = 1 << 28;
+
+    /** Finds the files that a manifest lists. */
+    @FunctionalInterface
+    interface FileResolver {
+        DataFile resolveFile(DataFile.Kind kind, long id);
+    }
 
     /** Passes each extent, and so a file once for each of its extents. */
     void forEachExtent(Consumer<Extent> consumer) {
@@ -67,14 +75,16 @@ record Manifest(
 
     /** Writes to the empty {@code file}, without syncing. */
     void write(FileHandle file) {
-        ByteWriter writer = new ByteWriter().writeLong(MAGIC).writeInt(VERSION).writeInt(~VERSION);
+        boolean hasLogFiles = runs.stream().anyMatch(DetailsRun::isInLogFile);
+        int version = hasLogFiles ? LOG_FILES_VERSION : VERSION;
+        ByteWriter writer = new ByteWriter().writeLong(MAGIC).writeInt(version).writeInt(~version);
         point.encode(writer);
         writer.writeInt(formatVersion).writeLong(digest).writeLong(completePosition);
         for (StoredImage image : images) {
             writer.writeLong(image.index()).writeInt(image.length()).writeLong(image.hash());
             writer.writeList(image.chunks(), (chunk, target) -> chunk.extent().encode(target.writeLong(chunk.index())));
         }
-        writer.writeList(runs, DetailsRun::encode);
+        writer.writeList(runs, (run, target) -> run.encode(target, hasLogFiles));
         writer.writeBytes(new byte[Math.floorMod(-writer.getLength() - Integer.BYTES, FileSystem.BLOCK_BYTES)]);
         writer.writeInt(Extent.computeChecksum(writer.getArray(), 0, writer.getLength()));
         file.write(0, writer.getArray(), 0, writer.getLength());
@@ -86,7 +96,7 @@ record Manifest(
      * @throws DamagedFileException if it is damaged
      * @throws StorageException if it has another version
      */
-    static Manifest read(FileHandle file, LongFunction<DataFile> linesFiles, LongFunction<DataFile> detailsFiles) {
+    static Manifest read(FileHandle file, FileResolver files) {
         long size = file.getSize();
         try {
             require(size >= FileSystem.BLOCK_BYTES && size <= MAX_FILE_BYTES, "the size");
@@ -96,14 +106,14 @@ record Manifest(
             ByteReader reader = new ByteReader(content, 0, checksumOffset);
             int version = decodeVersion(reader);
             require(version != 0, "the header");
-            if (version < MIN_VERSION || version > VERSION) {
+            if (version < MIN_VERSION || version > LOG_FILES_VERSION) {
                 throw new StorageException("file=%s has an unknown format: expected version=%d, actual version=%d"
-                        .formatted(file.getPath(), VERSION, version));
+                        .formatted(file.getPath(), LOG_FILES_VERSION, version));
             }
             require(
                     Bytes.getInt(content, checksumOffset) == Extent.computeChecksum(content, 0, checksumOffset),
                     "the checksum");
-            return decodeBody(reader, linesFiles, detailsFiles);
+            return decodeBody(reader, files, version == LOG_FILES_VERSION);
         } catch (MalformedMessageException e) {
             throw new DamagedFileException(file.getPath(), 0, String.valueOf(e.getMessage()));
         }
@@ -121,8 +131,7 @@ record Manifest(
         return magic == MAGIC && reader.readInt() == ~version ? version : 0;
     }
 
-    private static Manifest decodeBody(
-            ByteReader reader, LongFunction<DataFile> linesFiles, LongFunction<DataFile> detailsFiles) {
+    private static Manifest decodeBody(ByteReader reader, FileResolver files, boolean hasLogFiles) {
         LogPoint point = LogPoint.decode(reader);
         int formatVersion = reader.readInt();
         long digest = reader.readLong();
@@ -135,13 +144,14 @@ record Manifest(
             require(index >= StoredImage.NONE.index() && index <= point.index() && length >= 0, "an image");
             List<StoredImage.Chunk> chunks = new ArrayList<>();
             for (int count = reader.readCount(Long.BYTES + Extent.ENCODED_BYTES); count > 0; count--) {
-                chunks.add(new StoredImage.Chunk(reader.readLong(), Extent.decode(reader, linesFiles)));
+                chunks.add(new StoredImage.Chunk(
+                        reader.readLong(), Extent.decode(reader, id -> files.resolveFile(DataFile.Kind.LINES, id))));
             }
             images.add(new StoredImage(index, length, hash, chunks));
         }
         List<DetailsRun> runs = new ArrayList<>();
         for (int count = reader.readCount(DetailsRun.ENCODED_BYTES); count > 0; count--) {
-            DetailsRun run = DetailsRun.decode(reader, detailsFiles);
+            DetailsRun run = DetailsRun.decode(reader, files, hasLogFiles);
             long previousId = runs.isEmpty() ? 0 : runs.getLast().getLastId();
             require(run.getFirstId() > previousId && run.getLastId() <= point.position(), "the order of the runs");
             runs.add(run);

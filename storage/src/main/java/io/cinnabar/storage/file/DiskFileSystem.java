@@ -134,7 +134,7 @@ public final class DiskFileSystem implements FileSystem {
         rename(name, UNUSED_NAME);
         Path path = directory.resolve(UNUSED_NAME);
         try {
-            if ((Integer) Files.getAttribute(path, "unix:nlink") > 1) {
+            if (hasOtherName(path)) {
                 Files.delete(path);
                 return;
             }
@@ -146,6 +146,35 @@ public final class DiskFileSystem implements FileSystem {
         } catch (IOException e) {
             throw createFailure("delete", directory.resolve(name), e);
         }
+    }
+
+    @Override
+    public void link(String sourceName, String targetName) {
+        try {
+            Files.createLink(directory.resolve(targetName), directory.resolve(sourceName));
+        } catch (IOException e) {
+            throw createWriteFailure("link", directory.resolve(sourceName), e);
+        }
+    }
+
+    @Override
+    public boolean isShared(String name) {
+        Path path = directory.resolve(name);
+        try {
+            // A pin through another name begins while that name exists, so the lock is tested second.
+            if (hasOtherName(path)) {
+                return true;
+            }
+            try (FileChannel file = FileChannel.open(path, WRITE)) {
+                return !DiskFileHandle.tryLock(file, false);
+            }
+        } catch (IOException e) {
+            throw createFailure("stat", path, e);
+        }
+    }
+
+    private static boolean hasOtherName(Path path) throws IOException {
+        return (Integer) Files.getAttribute(path, "unix:nlink") > 1;
     }
 
     @Override

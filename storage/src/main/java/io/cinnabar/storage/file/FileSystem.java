@@ -43,6 +43,12 @@ public interface FileSystem {
     /** Renames atomically, replacing any file named {@code targetName}. Open handles stay valid. */
     void rename(String sourceName, String targetName);
 
+    /** Gives the file a second name, which must not exist. */
+    void link(String sourceName, String targetName);
+
+    /** Returns whether the file has another name, or a {@link PinnedFileSystem} reads it, so that it must not be overwritten. */
+    boolean isShared(String name);
+
     /** Deletes the file if it exists. Open handles stay valid. */
     void delete(String name);
 

@@ -115,6 +115,26 @@ public final class GuardedFileSystem implements FileSystem {
     }
 
     @Override
+    public synchronized void link(String sourceName, String targetName) {
+        requireSameDirectory();
+        disk.link(sourceName, targetName);
+        guardFile(targetName);
+    }
+
+    @Override
+    public boolean isShared(String name) {
+        return callWithFile(name, () -> disk.isShared(name) || hasOtherGuardedName(name));
+    }
+
+    /** A name that another program has deleted still counts, since it is about to be restored from that content. */
+    private boolean hasOtherGuardedName(String name) {
+        Object key = disk.findFileKey(name);
+        return files.entrySet().stream()
+                .anyMatch(entry ->
+                        !entry.getKey().equals(name) && entry.getValue().hasFileKey(key));
+    }
+
+    @Override
     public void delete(String name) {
         releaseName(name);
         disk.delete(name);
@@ -124,7 +144,11 @@ public final class GuardedFileSystem implements FileSystem {
     public void deleteUnused(String name) {
         releaseName(name);
         try {
-            disk.deleteUnused(name);
+            if (hasOtherGuardedName(name)) {
+                disk.delete(name);
+            } else {
+                disk.deleteUnused(name);
+            }
         } catch (StorageException e) {
             if (!isFileAbsent(e)) {
                 throw e;

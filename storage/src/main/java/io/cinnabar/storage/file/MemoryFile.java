@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** One inode of a {@link MemoryFileSystem}, guarded by its lock. */
 final class MemoryFile {
@@ -17,14 +18,37 @@ final class MemoryFile {
     private record Truncation(int size) implements Change {}
 
     private final FileIdentity identity;
-    private final List<Change> unsyncedChanges = new ArrayList<>();
+    private final List<Change> unsyncedChanges;
     private final Content durable;
-    private Content visible;
+    private final Content visible;
+
+    /** The file of which this is a hard link, or null. */
+    private final @Nullable MemoryFile original;
 
     MemoryFile(FileIdentity identity, byte[] content) {
         this.identity = identity;
+        original = null;
+        unsyncedChanges = new ArrayList<>();
         durable = new Content(content.clone());
         visible = new Content(content.clone());
+    }
+
+    /** Creates a hard link. */
+    MemoryFile(MemoryFile original) {
+        this.original = original;
+        identity = original.identity;
+        unsyncedChanges = original.unsyncedChanges;
+        durable = original.durable;
+        visible = original.visible;
+    }
+
+    @Nullable
+    MemoryFile getOriginal() {
+        return original;
+    }
+
+    boolean sharesContent(MemoryFile other) {
+        return durable == other.durable;
     }
 
     FileIdentity getIdentity() {
@@ -86,7 +110,8 @@ final class MemoryFile {
 
     void discardUnsyncedChanges() {
         unsyncedChanges.clear();
-        visible = new Content(Arrays.copyOf(durable.bytes, durable.size));
+        visible.bytes = Arrays.copyOf(durable.bytes, durable.size);
+        visible.size = durable.size;
     }
 
     void flipBit(long bitOffset) {

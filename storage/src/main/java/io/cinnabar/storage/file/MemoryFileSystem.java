@@ -251,7 +251,8 @@ public final class MemoryFileSystem implements FileSystem {
     public synchronized long getUsedBytes() {
         long usedBytes = 0;
         for (MemoryFile file : files.values()) {
-            usedBytes += file.getSize();
+            MemoryFile original = file.getOriginal();
+            usedBytes += original != null && files.containsValue(original) ? 0 : file.getSize();
         }
         return usedBytes;
     }
@@ -294,6 +295,18 @@ public final class MemoryFileSystem implements FileSystem {
     public synchronized void rename(String sourceName, String targetName) {
         beginOperation("rename", sourceName);
         addLink(new Link(getFile(sourceName), targetName));
+    }
+
+    @Override
+    public synchronized void link(String sourceName, String targetName) {
+        beginOperation("link", sourceName);
+        addLink(new Link(new MemoryFile(getFile(sourceName)), targetName));
+    }
+
+    @Override
+    public synchronized boolean isShared(String name) {
+        checkRunning("stat", name);
+        return files.values().stream().filter(getFile(name)::sharesContent).count() > 1;
     }
 
     @Override

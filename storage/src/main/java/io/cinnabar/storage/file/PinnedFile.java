@@ -8,14 +8,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A read-only file under a shared lock. A lock belongs to the process, and closing any descriptor of the file ends it, so
- * all pins of one file share a handle.
+ * all pins of one file share a handle, whichever of its names they use.
  */
 final class PinnedFile implements FileHandle {
-    private record Key(Path path, @Nullable Object inode) {}
 
     private static final class SharedHandle {
         final DiskFileHandle file;
@@ -27,13 +27,13 @@ final class PinnedFile implements FileHandle {
     }
 
     /** Also guards the counts and {@link #isClosed}. */
-    private static final Map<Key, SharedHandle> HANDLES = new HashMap<>();
+    private static final Map<Object, SharedHandle> HANDLES = new HashMap<>();
 
-    private final Key key;
+    private final Object key;
     private final SharedHandle shared;
     private boolean isClosed;
 
-    private PinnedFile(Key key, SharedHandle shared) {
+    private PinnedFile(Object key, SharedHandle shared) {
         this.key = key;
         this.shared = shared;
         shared.pinCount++;
@@ -44,9 +44,8 @@ final class PinnedFile implements FileHandle {
     static @Nullable PinnedFile tryPin(Path path) {
         synchronized (HANDLES) {
             try {
-                Key key = new Key(
-                        path,
-                        Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+                Object key = Objects.requireNonNullElse(
+                        Files.readAttributes(path, BasicFileAttributes.class).fileKey(), path);
                 SharedHandle existing = HANDLES.get(key);
                 if (existing != null) {
                     return new PinnedFile(key, existing);

@@ -21,6 +21,16 @@ abstract class UnmodifiableFileSystem implements FileSystem {
     }
 
     @Override
+    public void link(String sourceName, String targetName) {
+        throw createUnsupportedError("link", getPath(sourceName));
+    }
+
+    @Override
+    public boolean isShared(String name) {
+        return true;
+    }
+
+    @Override
     public FileIdentity getIdentity(String name) {
         throw createUnsupportedError("stat", getPath(name));
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable log of one replica. Thread-safe.
@@ -161,6 +162,25 @@ public final class Log implements AutoCloseable {
     /** Makes appended entries up to {@code commitIndex} readable once they are synced. Writes nothing. */
     public void advanceCommitIndex(long commitIndex) {
         queue.advanceCommitIndex(commitIndex);
+    }
+
+    public RecentPayloads getRecentPayloads() {
+        return queue.getRecentPayloads();
+    }
+
+    /**
+     * Returns the name of the file that holds {@code location}, unless it is obsolete, suspect or expired. The log never
+     * overwrites a file that got a second name while this returned one, both before and after.
+     */
+    public @Nullable String findLinkableName(PayloadLocation location) {
+        LogFile file = location.getFile();
+        return file == null
+                        || file.isClosed()
+                        || file.isSuspect()
+                        || spareFileProvider.isExpiryRequested()
+                        || files.isExpired(file)
+                ? null
+                : LogFile.getName(file.getNumber());
     }
 
     /** Returns the encoded length of the appended entries that are not synced yet. */

@@ -5,6 +5,7 @@ import static io.cinnabar.storage.file.FileSystem.SECTOR_BYTES;
 
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.log.WriteQueue.AppendEntry;
 import io.cinnabar.storage.log.WriteQueue.Barrier;
@@ -238,9 +239,23 @@ final class LogWriter {
         refusedEndSector = 0;
         System.arraycopy(nextPartialBlock, 0, partialBlock, 0, BLOCK_BYTES);
         locations.forEach(file::recordLocation);
+        publishPayloadLocations(file, entries.subList(0, writtenCount));
         file.setEnd(endSector, entries.get(writtenCount - 1).entry().index());
         spareFileProvider.onSectorsWritten(endSector - writeStart);
         return writtenCount;
+    }
+
+    private void publishPayloadLocations(LogFile file, List<AppendEntry> entries) {
+        int batchIndex = 0;
+        int offset = 0;
+        for (AppendEntry append : entries) {
+            if (batchIndex < locations.size()
+                    && locations.get(batchIndex).firstIndex() == append.entry().index()) {
+                offset = locations.get(batchIndex++).sector() * Sectors.PAYLOAD_BYTES + BatchReader.HEADER_BYTES;
+            }
+            append.location().markSynced(file, offset + LogEntry.HEADER_BYTES);
+            offset += append.entry().getEncodedLength();
+        }
     }
 
     /** Encodes the leading entries that fit in {@code maxSectors}, in the format of {@link BatchReader}. */

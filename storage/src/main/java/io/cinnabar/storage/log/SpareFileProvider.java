@@ -254,7 +254,8 @@ final class SpareFileProvider implements AutoCloseable {
         if (files.isExpired(excessFile)) {
             fileSystem.deleteUnused(name);
         } else if (excessFile.isSuspect()
-                || (canCreate && Sectors.toBytes(excessFile.getSectorCount()) < fileBytes / 2)) {
+                || (canCreate && Sectors.toBytes(excessFile.getSectorCount()) < fileBytes / 2)
+                || fileSystem.isShared(name)) {
             fileSystem.delete(name);
         } else {
             addSpareFile(name);

@@ -17,7 +17,8 @@ final class WriteQueue {
         long sequence();
     }
 
-    record AppendEntry(long sequence, LogEntry entry, long commitIndex) implements Operation {}
+    record AppendEntry(long sequence, LogEntry entry, long commitIndex, PayloadLocation location)
+            implements Operation {}
 
     /** A truncation or reset. Both begin a new file, so the entries of a file are never overwritten. */
     record BeginFile(long sequence, long firstIndex, long resetTerm, SkipPoint gapEnd) implements Operation {
@@ -34,6 +35,7 @@ final class WriteQueue {
 
     private final LogFileSet files;
     private final Deque<Operation> operations = new ArrayDeque<>();
+    private final RecentPayloads recentPayloads = new RecentPayloads();
     private long lastSequence = NO_SEQUENCE;
     private long lastIndex;
     private long commitIndex;
@@ -63,8 +65,11 @@ final class WriteQueue {
         long byteCount = queuedBytes;
         for (LogEntry entry : entries) {
             long index = entry.index();
-            operations.add(
-                    new AppendEntry(index == lastIndex ? sequence : NO_SEQUENCE, entry, Math.min(index, commitIndex)));
+            operations.add(new AppendEntry(
+                    index == lastIndex ? sequence : NO_SEQUENCE,
+                    entry,
+                    Math.min(index, commitIndex),
+                    recentPayloads.addEntry(entry)));
             byteCount += entry.getEncodedLength();
         }
         queuedBytes = byteCount;
@@ -88,6 +93,10 @@ final class WriteQueue {
     synchronized void advanceCommitIndex(long newCommitIndex) {
         commitIndex = Math.clamp(newCommitIndex, commitIndex, lastIndex);
         publishCommitIndexIfEmpty();
+    }
+
+    RecentPayloads getRecentPayloads() {
+        return recentPayloads;
     }
 
     long getQueuedBytes() {

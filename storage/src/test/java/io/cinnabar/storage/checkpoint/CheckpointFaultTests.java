@@ -234,7 +234,7 @@ final class CheckpointFaultTests {
             }
             assertThat(checkpoint.getDetailsRuns()).map(DetailsRun::getFirstId).isEqualTo(listLiveIds(index));
             for (DetailsRun run : checkpoint.getDetailsRuns()) {
-                run.readAll(buffer);
+                run.readNeededRecords(buffer, _ -> true);
                 assertThat(buffer.toByteArray())
                         .isEqualTo(encodeRecord(run.getFirstId()).toByteArray());
             }

@@ -11,6 +11,8 @@ import java.util.TreeMap;
 final class Corruption {
     static final String METADATA_PATTERN = "metadata-\\d+";
 
+    private static final int MAX_PART_BYTES = 200;
+
     private Corruption() {}
 
     /** Flips a bit near the start of each written file whose name matches {@code namePattern}. */
@@ -35,9 +37,9 @@ final class Corruption {
     static Map<String, Integer> findContent(SimulatedMachine machine, String namePrefix, byte[] content) {
         Map<String, Integer> offsetsByFile = new TreeMap<>();
         machine.getDisk().copy().files().forEach((name, file) -> {
-            // A sector boundary may split the content, but only one of its halves.
+            // A sector boundary may split the content, but only one of two short, adjacent parts.
             String bytes = new String(file.content(), StandardCharsets.ISO_8859_1);
-            int half = content.length / 2;
+            int half = Math.min(content.length / 2, MAX_PART_BYTES);
             int offset = Math.max(
                     bytes.indexOf(new String(content, 0, half, StandardCharsets.ISO_8859_1)),
                     bytes.indexOf(new String(content, half, half, StandardCharsets.ISO_8859_1)));

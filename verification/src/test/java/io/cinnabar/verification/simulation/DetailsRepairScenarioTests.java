@@ -29,14 +29,19 @@ class DetailsRepairScenarioTests {
         storeSales(20);
         DetailedSales.Sale sale = sales.listSales().getFirst();
         crashInTransfer();
+        // In an adopted log file, the same bit also damages the log.
+        boolean isInLogFile = Corruption.findContent(damaged, "checkpoint", sale.details()).keySet().stream()
+                .anyMatch(damaged.getDisk()::isShared);
         damageDetails(damaged, sale);
         crashInTransfer();
         scenario.runMillis(200);
 
-        assertThat(damaged.getStatus().repairCount()).isEqualTo(1);
+        assertThat(damaged.getStatus().repairCount()).isPositive();
         assertThat(damaged.getStatus().isFullMember()).isTrue();
         assertThat(damaged.getStatus().recovery().route()).isEqualTo("none");
         sales.checkDetails(damaged);
+        scenario.runMillis(2000); // The log's scrub has made a pass.
+        assertThat(damaged.getStatus().repairCount()).isEqualTo(isInLogFile ? 2 : 1);
     }
 
     @Test

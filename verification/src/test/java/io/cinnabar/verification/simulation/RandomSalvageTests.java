@@ -181,7 +181,7 @@ class RandomSalvageTests {
                 Checkpoint checkpoint = store.acquire()) {
             for (DetailsRun run : checkpoint.getDetailsRuns()) {
                 ByteWriter actual = new ByteWriter();
-                run.readAll(actual);
+                run.readNeededRecords(actual, _ -> true);
                 ByteWriter expected = new ByteWriter();
                 while (expected.getLength() < actual.getLength()) {
                     long id = DetailsRecords.getId(actual.getArray(), expected.getLength());
