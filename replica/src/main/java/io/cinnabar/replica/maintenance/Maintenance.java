@@ -79,7 +79,7 @@ public final class Maintenance {
                 state::reportLostDetails,
                 this::applyDiskBudget);
         purges = new PurgeScheduler(environment, settings.maintenance(), storage, core, observer);
-        budget = new DiskBudget(disk.getFreeBytes(), 0, 0, 0, 0, 0);
+        budget = new DiskBudget(disk.getFreeBytes(), 0, 0, 0, 0, 0, 0);
         memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
     }
 
@@ -162,7 +162,8 @@ public final class Maintenance {
                 state.getEngine().getMemoryUsage().getImageBytes(),
                 state.getBufferedDetailsBytes(),
                 minFreeBytes,
-                markers.getIntervalBytes());
+                markers.getIntervalBytes(),
+                markers.getRateBytes());
         isBudgetNew = true;
         markers.setSpareLogBytes(budget.getSpareIntervalBytes());
         storage.deferredWrites().retryWrites();

@@ -92,6 +92,11 @@ final class MarkerScheduler {
         }
     }
 
+    /** Returns the log of the shortest time between two checkpoints, at the recent rate. */
+    long getRateBytes() {
+        return Math.min(minIntervalBytes, getIntervalBytes());
+    }
+
     /** See {@link io.cinnabar.replica.storage.DiskBudget#getSpareIntervalBytes}. */
     void setSpareLogBytes(long byteCount) {
         spareLogBytes = byteCount;

@@ -10,11 +10,21 @@ import io.cinnabar.engine.details.GarbageBudget;
  * @param bufferedBytes the details that the next checkpoint has yet to write
  * @param minFreeBytes see {@code MaintenanceSettings}
  * @param intervalBytes see {@code MarkerScheduler.getIntervalBytes}
+ * @param rateBytes see {@code MarkerScheduler.getRateBytes}
  */
 public record DiskBudget(
-        long freeBytes, long logBytes, long imageBytes, long bufferedBytes, long minFreeBytes, long intervalBytes) {
+        long freeBytes,
+        long logBytes,
+        long imageBytes,
+        long bufferedBytes,
+        long minFreeBytes,
+        long intervalBytes,
+        long rateBytes) {
     /** The log, details and lines of the interval that is running, and of the one whose garbage is being collected. */
     private static final int HEADROOM_INTERVAL_COUNT = 4;
+
+    /** At a high rate, checkpoints outlast their interval, and admission slows commands this long before the disk is full. */
+    private static final int HEADROOM_RATE_FACTOR = 4;
 
     /** This much log lets a peer replay a short outage. */
     private static final int KEPT_INTERVAL_COUNT = 2;
@@ -109,7 +119,7 @@ public record DiskBudget(
     }
 
     private long getHeadroomBytes() {
-        return HEADROOM_INTERVAL_COUNT * intervalBytes;
+        return HEADROOM_INTERVAL_COUNT * intervalBytes + HEADROOM_RATE_FACTOR * rateBytes;
     }
 
     private long getSpareBytes() {

@@ -43,7 +43,8 @@ final class SpaceRecovery {
                         checkpoint.getImageBytes(),
                         /* bufferedBytes= */ 0,
                         minFreeBytes,
-                        intervalBytes);
+                        intervalBytes,
+                        /* rateBytes= */ 0);
             }
             if (store.getPoint().index() > 0) {
                 Compaction.freeBytes(store, stateMachines.get(), budget.getShortageBytes());

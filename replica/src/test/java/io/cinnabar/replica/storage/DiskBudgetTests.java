@@ -11,7 +11,7 @@ class DiskBudgetTests {
     @CsvSource({"3000, 0, 2000, true", "3000, 0, 900, false", "1500, 0, 2000, false", "3000, 1500, 2000, false"})
     void checkpointMayUseTheReserveIfItFitsAndFreesMoreThanItWrites(
             long freeBytes, long bufferedBytes, long newLogBytes, boolean expected) {
-        DiskBudget budget = new DiskBudget(freeBytes, newLogBytes, /* imageBytes= */ 1000, bufferedBytes, 5000, 100);
+        DiskBudget budget = new DiskBudget(freeBytes, newLogBytes, /* imageBytes= */ 1000, bufferedBytes, 5000, 100, 0);
 
         assertThat(budget.canCheckpointUseReserve(newLogBytes)).isEqualTo(expected);
     }
@@ -39,7 +39,8 @@ class DiskBudgetTests {
                 /* imageBytes= */ 1000,
                 /* bufferedBytes= */ 0,
                 /* minFreeBytes= */ 250,
-                /* intervalBytes= */ 300);
+                /* intervalBytes= */ 300,
+                /* rateBytes= */ 0);
 
         assertThat(budget.getLogLimitBytes()).isEqualTo(logLimitBytes);
         assertThat(budget.getGarbageBudget().spareBytes()).isEqualTo(spareGarbageBytes);
@@ -51,14 +52,26 @@ class DiskBudgetTests {
     @CsvSource({"3000, 600, 2200", "1400, 600, 600", "1000, 600, 200", "500, 600, 100", "20, 100, 60"})
     void logLeavesRoomForACheckpointButKeepsAMinimum(long freeBytes, long logBytes, long expectedBytes) {
         DiskBudget budget =
-                new DiskBudget(freeBytes, logBytes, /* imageBytes= */ 1000, 0, /* minFreeBytes= */ 800, 300);
+                new DiskBudget(freeBytes, logBytes, /* imageBytes= */ 1000, 0, /* minFreeBytes= */ 800, 300, 0);
 
         assertThat(budget.getMaxLogBytes()).isEqualTo(expectedBytes);
     }
 
     @Test
+    void highRateTakesHeadroomFromTheGarbage() {
+        DiskBudget idle = new DiskBudget(2250, 600, 1000, 0, 250, 300, /* rateBytes= */ 0);
+        DiskBudget busy = new DiskBudget(2250, 600, 1000, 0, 250, 300, /* rateBytes= */ 300);
+
+        assertThat(idle.isShort()).isFalse();
+        assertThat(busy.isShort()).isTrue();
+        assertThat(idle.getGarbageBudget().spareBytes()
+                        - busy.getGarbageBudget().spareBytes())
+                .isEqualTo(1200);
+    }
+
+    @Test
     void unlimitedDiskLimitsNothing() {
-        DiskBudget budget = new DiskBudget(Long.MAX_VALUE, 1L << 40, 1L << 40, 1L << 40, 250, 300);
+        DiskBudget budget = new DiskBudget(Long.MAX_VALUE, 1L << 40, 1L << 40, 1L << 40, 250, 300, 0);
 
         assertThat(budget.getLogLimitBytes()).isGreaterThan(1L << 50);
         assertThat(budget.getGarbageBudget().spareBytes()).isGreaterThan(1L << 50);
