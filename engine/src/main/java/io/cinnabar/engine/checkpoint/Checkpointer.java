@@ -14,10 +14,12 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
+import io.cinnabar.storage.checkpoint.DataFile;
 import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.file.StorageException;
 import java.util.ArrayDeque;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -178,6 +180,11 @@ public final class Checkpointer {
         recountBytes = 0;
     }
 
+    /** Returns whether a slow checkpoint would cost the space that the log and new details fill meanwhile. */
+    private boolean isHeadroomInUse() {
+        return isDiskSpaceLow || garbageBudget.spareBytes() < 0;
+    }
+
     /** What the steps of one checkpoint share. */
     private record Job(CheckpointWriter writer, ImageWriter images, DetailsScan scan, long bytesPerSecond) {}
 
@@ -186,7 +193,8 @@ public final class Checkpointer {
         private final Snapshot snapshot;
         private final FileDetailsStore details;
         private final int purgeEpoch = store.getPurgeEpoch();
-        private final boolean mayScan = collector.isIdle();
+        private final boolean mayScan = collector.canQueueCollection();
+        private final Set<DataFile> busyFiles = collector.getBusyFiles();
         private final GarbageBudget initialBudget;
         private final boolean isRecountDue;
         private final TokenBucket bucket = new TokenBucket();
@@ -208,7 +216,7 @@ public final class Checkpointer {
             this.details = details;
             initialBudget = garbageBudget.withUsefulBytes(
                     recentWrites.sampleGarbageLimit(nowNanos, details.getAppendedBytes(), details.getLiveBytes()));
-            isRecountDue = mayScan && details.getAppendedBytes() >= recountBytes;
+            isRecountDue = collector.isIdle() && details.getAppendedBytes() >= recountBytes;
         }
 
         void tick() {
@@ -275,7 +283,13 @@ public final class Checkpointer {
                     stateMachineFactory.get(),
                     mayScan
                             ? DetailsCollection.plan(
-                                    store, details, state, DetailsRun::getGarbageBytes, initialBudget, Order.BY_ID)
+                                    store,
+                                    details,
+                                    state,
+                                    DetailsRun::getGarbageBytes,
+                                    initialBudget,
+                                    Order.BY_ID,
+                                    busyFiles)
                             : null,
                     isRecountDue ? new GarbageRecount(details, position) : null);
         }
@@ -297,7 +311,7 @@ public final class Checkpointer {
             long writingNanos = nowNanos - preparedNanos - settings.startDelay().toNanos();
             double elapsedShare = (double) writingNanos / settings.maxDuration().toNanos();
             boolean isUrgent = isExpedited || currentJob.images.getProgress() < elapsedShare;
-            boolean isPaused = isYielding && mayYield && !isExpedited && !isDiskSpaceLow && elapsedShare < 0.5;
+            boolean isPaused = isYielding && mayYield && !isExpedited && !isHeadroomInUse() && elapsedShare < 0.5;
             if (isPaused || (!isUrgent && (writingNanos < 0 || !bucket.hasCredit()))) {
                 return;
             }
@@ -345,7 +359,7 @@ public final class Checkpointer {
         private long computeBackoffBytes(long stepNanos) {
             double stepBytes = stepNanos / NANOS_PER_SECOND * settings.writeBytesPerSecond();
             long excessBytes = (long) stepBytes - store.getSettings().chunkBytes();
-            return isDiskSpaceLow ? 0 : BACKOFF_FACTOR * Math.max(0, excessBytes);
+            return isHeadroomInUse() ? 0 : BACKOFF_FACTOR * Math.max(0, excessBytes);
         }
 
         private Runnable commit(Job currentJob) {

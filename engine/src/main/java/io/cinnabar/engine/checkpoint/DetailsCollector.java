@@ -5,6 +5,8 @@ import io.cinnabar.engine.details.DetailsCollection;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
+import io.cinnabar.storage.checkpoint.DataFile;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,10 @@ final class DetailsCollector {
     private final Executor background;
     private final TokenBucket bucket = new TokenBucket();
     private @Nullable Job job;
+
+    /** Follows {@link #job} at once. Waiting for another checkpoint instead would let garbage fill a small disk. */
+    private @Nullable Job nextJob;
+
     private boolean isTaskRunning;
 
     private static final class Job {
@@ -69,10 +75,24 @@ final class DetailsCollector {
         return job == null && !isTaskRunning;
     }
 
-    /** Takes a collection whose marks are those of the stored checkpoint. */
+    /** Returns whether a collection of other files than {@link #getBusyFiles} may be planned now. */
+    boolean canQueueCollection() {
+        return isIdle() || (nextJob == null && job != null && job.collection != null);
+    }
+
+    Set<DataFile> getBusyFiles() {
+        return job == null || job.collection == null ? Set.of() : job.collection.getFiles();
+    }
+
+    /** Takes a collection whose marks are those of the stored checkpoint, and runs it after the present one. */
     void start(DetailsCollection collection, FileDetailsStore details) {
-        job = new Job(details);
-        job.setCollection(collection);
+        Job newJob = new Job(details);
+        newJob.setCollection(collection);
+        if (job == null) {
+            job = newJob;
+        } else {
+            nextJob = newJob;
+        }
     }
 
     /** Starts a {@link Compaction}, unless a collection is running. */
@@ -121,10 +141,16 @@ final class DetailsCollector {
     }
 
     void cancel() {
+        nextJob = null;
+        startNextJob();
+    }
+
+    private void startNextJob() {
         if (job != null && job.collection != null) {
             job.collection.close();
         }
-        job = null;
+        job = nextJob;
+        nextJob = null;
     }
 
     private void startStep(Job current, DetailsCollection collection, boolean isPaced) {
@@ -135,8 +161,8 @@ final class DetailsCollector {
                 isTaskRunning = false;
                 bucket.charge(isPaced ? step.readBytes() : 0);
                 current.coveredBytes += (long) (Math.max(0, step.readBytes() - step.writtenBytes()) / SPEEDUP);
-                if (collection.isFinished()) {
-                    cancel();
+                if (collection.isFinished() && job == current) {
+                    startNextJob();
                 }
             });
         });

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
 
     private final Map<DataFile, Integer> remainingRunCounts = new HashMap<>();
 
+    private final Set<DataFile> files;
     private final ByteWriter input = new ByteWriter();
     private final ByteWriter output = new ByteWriter();
     private int nextIndex;
@@ -83,6 +85,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         this.details = details;
         this.appender = appender;
         this.point = point;
+        this.files = Set.copyOf(files);
         isPurging = files.stream().anyMatch(DataFile::isExpired);
         runBytes = store.getSettings().runBytes();
         Map<DataFile, List<Victim>> victimsByFile = new LinkedHashMap<>();
@@ -122,9 +125,21 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
             ToIntFunction<DetailsRun> garbageFunction,
             GarbageBudget budget,
             Order order) {
+        return plan(store, details, state, garbageFunction, budget, order, Set.of());
+    }
+
+    /** Plans the successor of a running collection, whose {@link #getFiles} are {@code busyFiles}. */
+    public static @Nullable DetailsCollection plan(
+            CheckpointStore store,
+            FileDetailsStore details,
+            MarkedState state,
+            ToIntFunction<DetailsRun> garbageFunction,
+            GarbageBudget budget,
+            Order order,
+            Set<DataFile> busyFiles) {
         List<DetailsRun> runs = details.listRuns();
         SequencedSet<DataFile> files = new VictimSelector(runs, garbageFunction, state.imageBytes, store.getSettings())
-                .selectFiles(budget, state.purgeEpoch == store.getPurgeEpoch());
+                .selectFiles(budget, busyFiles, state.purgeEpoch == store.getPurgeEpoch());
         if (files.isEmpty()) {
             return null;
         }
@@ -145,6 +160,10 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     /** Returns whether no read or snapshot before the marked state is open. */
     public boolean canMove() {
         return !details.isPinnedBefore(point);
+    }
+
+    public Set<DataFile> getFiles() {
+        return files;
     }
 
     public boolean isPurging() {

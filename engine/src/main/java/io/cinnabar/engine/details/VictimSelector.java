@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.agrona.BitUtil;
 
@@ -91,10 +92,16 @@ final class VictimSelector {
     }
 
     /** Returns the adopted log files that are due, the cheapest files if there is too much garbage, and then some expired files if {@code mayPurge}. */
-    SequencedSet<DataFile> selectFiles(GarbageBudget budget, boolean mayPurge) {
+    SequencedSet<DataFile> selectFiles(GarbageBudget budget, Set<DataFile> busyFiles, boolean mayPurge) {
+        // A running collection is about to free the garbage in busyFiles.
+        long pendingBytes = usages.stream()
+                .filter(usage -> busyFiles.contains(usage.file))
+                .mapToLong(FileUsage::getGarbageBytes)
+                .sum();
+        usages.removeIf(usage -> busyFiles.contains(usage.file));
         SequencedSet<DataFile> files = new LinkedHashSet<>();
         List<FileUsage> otherUsages = selectLogFiles(budget.keptLogBytes(), files);
-        files.addAll(selectSparseFiles(otherUsages, budget));
+        files.addAll(selectSparseFiles(otherUsages, budget, pendingBytes));
         long remainingBytes = Math.max(stateBytes / STATE_DIVISOR, settings.fileBytes());
         long remainingCount = getRecordLimit();
         for (FileUsage usage : usages) {
@@ -130,14 +137,15 @@ final class VictimSelector {
         return otherUsages;
     }
 
-    private SequencedSet<DataFile> selectSparseFiles(List<FileUsage> choices, GarbageBudget budget) {
+    private SequencedSet<DataFile> selectSparseFiles(List<FileUsage> choices, GarbageBudget budget, long pendingBytes) {
         long garbageBytes =
                 choices.stream().mapToLong(FileUsage::getGarbageBytes).sum();
         SequencedSet<DataFile> files = new LinkedHashSet<>();
         long allowedBytes = Math.min(
                 stateBytes * settings.garbagePercent() / 100,
                 Math.max(budget.usefulBytes(), stateBytes / IDLE_GARBAGE_DIVISOR));
-        long limitBytes = Math.clamp(garbageBytes + Math.min(budget.spareBytes(), allowedBytes), 0, allowedBytes);
+        long limitBytes =
+                Math.clamp(garbageBytes + pendingBytes + Math.min(budget.spareBytes(), allowedBytes), 0, allowedBytes);
         if (garbageBytes <= limitBytes) {
             return files;
         }

@@ -122,7 +122,8 @@ public final class Maintenance {
                 applier.storeCheckpointNow();
             }
             if (isLeader) {
-                markers.proposeDueMarkers(recovery.isPeerRecovering() && !isDiskSpaceLow(), proposals.hasQueuedSweep());
+                markers.proposeDueMarkers(
+                        recovery.isPeerRecovering() && !isHeadroomInUse(), proposals.hasQueuedSweep());
             } else if (recovery.isPeerRecovering() && isDiskSpaceLow()) {
                 markers.proposeCheckpointIfDue(false);
             }
@@ -130,6 +131,10 @@ public final class Maintenance {
                 markers.proposeOverdueMarkers();
             }
         }
+    }
+
+    private boolean isHeadroomInUse() {
+        return budget.isShort() || budget.getGarbageBudget().spareBytes() < 0;
     }
 
     /** See {@link DiskBudget#isShort}. */

@@ -48,7 +48,7 @@ final class SpaceCheckpoints {
     /** Returns whether the caller must start a checkpoint now. */
     boolean pollCheckpoint(long nowNanos) {
         if (state.isCollecting()) {
-            // A checkpoint that begins during a collection plans none.
+            // A checkpoint that begins during a collection may plan none.
             usefulCount = Math.max(usefulCount, 1);
         }
         if (state.isCheckpointing()) {
