@@ -7,3 +7,5 @@ whether collection keeps up with the peak on a replica's own disk. Do five repli
 200,000 commands/s through an outage of 120 s and rejoins with an intact and an empty disk? That run stopped the sales of 0.2.0.
 
 The first run answered no for the refusals, with a state that was too small. Does the larger headroom remove them, at the full 15 GB?
+
+It did not, because collections left pauses. Does planning the next one early remove them?
