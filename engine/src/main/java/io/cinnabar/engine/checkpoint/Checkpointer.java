@@ -58,6 +58,9 @@ public final class Checkpointer {
     /** The {@link FileDetailsStore#getAppendedBytes} from which a recount is due. */
     private long recountBytes;
 
+    /** The {@link FileDetailsStore#getAppendedBytes} when the last checkpoint began. */
+    private long lastAppendedBytes;
+
     /** Called on core. A checkpoint that is cancelled, or that the store refuses as outdated, reports nothing. */
     public interface Listener {
         /** Reports that the checkpoint is durable. */
@@ -214,7 +217,11 @@ public final class Checkpointer {
         Run(Snapshot snapshot, FileDetailsStore details) {
             this.snapshot = snapshot;
             this.details = details;
-            initialBudget = garbageBudget.withUsefulBytes(
+            // Without new details, no later ones would ever make the newest adopted log files due.
+            GarbageBudget budget =
+                    details.getAppendedBytes() == lastAppendedBytes ? garbageBudget.withKeptLogBytes(0) : garbageBudget;
+            lastAppendedBytes = details.getAppendedBytes();
+            initialBudget = budget.withUsefulBytes(
                     recentWrites.sampleGarbageLimit(nowNanos, details.getAppendedBytes(), details.getLiveBytes()));
             isRecountDue = collector.isIdle() && details.getAppendedBytes() >= recountBytes;
         }
