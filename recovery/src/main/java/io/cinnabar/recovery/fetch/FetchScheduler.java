@@ -83,11 +83,11 @@ public final class FetchScheduler {
             if (ageNanos < timeoutNanos) {
                 break;
             }
-            if (request.isInFlight) {
+            if (request.isInFlight && nowNanos - request.progressNanos >= timeoutNanos) {
                 request.source.recordTimeout(nowNanos, timeoutNanos);
                 abandon(request);
             }
-            if (ageNanos > maxAgeNanos) {
+            if (ageNanos > maxAgeNanos && !request.isInFlight) {
                 iterator.remove();
             }
         }
@@ -122,6 +122,7 @@ public final class FetchScheduler {
             request.source.recordRequestEnd();
         }
         responseListener.onResponse(peerId, response.getLength());
+        restartLaterTimeouts(request);
         long latencyNanos = context.getNanos() - request.sentNanos;
         Job job = request.job;
         if (job.isObsolete()) {
@@ -131,6 +132,16 @@ public final class FetchScheduler {
         job.isAnswered = true;
         processingCount++;
         context.background().execute(() -> processResponse(request, response, latencyNanos));
+    }
+
+    /** A request that only queues behind others is not repeated, which would send its bytes twice over a slow link. */
+    private void restartLaterTimeouts(Request answered) {
+        long nowNanos = context.getNanos();
+        for (Request request : requestsById.values()) {
+            if (request.source == answered.source && request.sentNanos - answered.sentNanos >= 0) {
+                request.progressNanos = nowNanos;
+            }
+        }
     }
 
     private void processResponse(Request request, FetchResponse response, long latencyNanos) {
@@ -229,11 +240,15 @@ public final class FetchScheduler {
         private final long sentNanos;
         private boolean isInFlight = true;
 
+        /** When the request was sent, or the source last answered one that was not sent later. */
+        private long progressNanos;
+
         Request(Job job, Source source, long sentNanos) {
             this.job = job;
             query = job.fetch.getQuery();
             this.source = source;
             this.sentNanos = sentNanos;
+            progressNanos = sentNanos;
         }
     }
 }
