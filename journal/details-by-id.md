@@ -28,3 +28,6 @@ has the intact records, and the ids that the source has dropped; the rest goes t
 **Limits.** A crash loses the last 2 s of progress. A source that restarted from whole images reports all their lines as changed. Saved progress
 is not scanned, so a diverged source's wrong omission and a crash together leave a missing record, which a read or the purge finds and repairs.
 A link slower than the log can never complete a copy, so `status` reports both rates instead.
+
+**Requests that only queue.** On a simulated link of 400 KB/s, a transfer of 824 KB received a median of 951 KB over 12 seeds. Restarting a request's timeout whenever its source
+answers an earlier one lowered that to 919 KB.
