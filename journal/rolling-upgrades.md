@@ -27,12 +27,14 @@ assuming that a `MEMBERSHIP` entry begins a term.
 
 - Reads follow a replica's version, which rises some milliseconds before the first command of that version commits.
 - A replica whose disk has no space for the `identity` file refuses raised peers until it has.
-- A directory that lost `identity` starts at the release's first version, and rises with its checkpoint, its entries or its first peer.
+- A directory whose `identity` was lost or restored in place starts too low, and rises with its checkpoint, its entries or its first peer. Until then it can
+  pass a new entry to an old release, which stops instead of executing it.
 
 ## Tests, and what they found
 
-`RollingUpgradeIT` compiles a second release from four source files. It takes 65 s on 8 busy cores. It found that the connection refused
+`RollingUpgradeIT` compiles a second release from four source files. It takes 65 to 100 s on 8 busy cores. It found that the connection refused
 the version as an invalid replica id; the simulator calls the replica directly and could not.
 
 `verify simulate --upgrade` mixes versions 6 and 7, finalizes without any check, and goes back afterwards. 1,500 seeds pass. The first long run filled
-the heap, because two simulated replicas answered each other's refused hellos without end.
+the heap, because two simulated replicas answered each other's refused hellos without end. Seed 2744 restored an old `identity` in place beside a new log, and
+showed that the version was then stored on the core thread. Of 100 seeds, 2 fail if the leader keeps old stamps, and 74 if a hello does not raise the version.

@@ -51,7 +51,8 @@ public final class ClusterVersion {
     private synchronized void storeVersion(int version) {
         if (version > range.max()) {
             throw new IllegalStateException(
-                    "the data has formatVersion=%d, but this release supports versions=%s".formatted(version, range));
+                    "data of formatVersion=%d needs a later release: this one supports versions=%s"
+                            .formatted(version, range));
         }
         if (version > getCurrent()) {
             store.accept(version);

@@ -1,6 +1,5 @@
 package io.cinnabar.replica.state;
 
-import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.engine.EntryFormats;
@@ -43,6 +42,7 @@ public final class StateApplier implements AutoCloseable {
     private @Nullable CheckpointLoader loader;
 
     private boolean isFlushScheduled;
+    private boolean isRaisingVersion;
 
     public interface Listener {
         /** Passes the entry to the engine, and to whoever else follows the log. */
@@ -117,7 +117,6 @@ public final class StateApplier implements AutoCloseable {
 
     public void loadCheckpoint() {
         try (Checkpoint checkpoint = storage.checkpoints().acquire()) {
-            environment.version().raiseTo(checkpoint.getFormatVersion());
             CheckpointLoader newLoader = new CheckpointLoader(
                     checkpoint,
                     settings.checkpoint(),
@@ -172,8 +171,7 @@ public final class StateApplier implements AutoCloseable {
             return;
         }
         Engine engine = state.getEngine();
-        ClusterVersion version = environment.version();
-        engine.setFormatVersion(version.getCurrent());
+        engine.setFormatVersion(environment.version().getCurrent());
         for (int byteCount = 0; byteCount < MAX_DISPATCH_BYTES; ) {
             LogEntry entry = engine.hasCapacity() ? feed.peekEntry() : null;
             if (entry == null) {
@@ -186,9 +184,8 @@ public final class StateApplier implements AutoCloseable {
                 return;
             }
             if (EntryFormats.getVersion(entry) > engine.getFormatVersion()) {
-                // The version has just risen, or the directory has lost the file that stored it.
-                version.raiseTo(EntryFormats.getVersion(entry));
-                engine.setFormatVersion(version.getCurrent());
+                startRaisingVersion(EntryFormats.getVersion(entry));
+                return;
             }
             feed.pollEntry();
             LogEntry unpacked = PayloadCodec.unpack(entry);
@@ -209,6 +206,19 @@ public final class StateApplier implements AutoCloseable {
     public void close() {
         closeLoader();
         state.close();
+    }
+
+    /** The version has just risen, or the file that stored it was lost or restored. The next flush dispatches again. */
+    private void startRaisingVersion(int version) {
+        if (!isRaisingVersion) {
+            isRaisingVersion = true;
+            storage.deferredWrites()
+                    .wrapExecutor(environment.executors().metadata())
+                    .execute(() -> {
+                        environment.version().raiseTo(version);
+                        core.execute(() -> isRaisingVersion = false);
+                    });
+        }
     }
 
     private void handleMarker(LogEntry entry) {

@@ -148,6 +148,10 @@ public record ReplicaStorage(
             if (directory.isOutdated()) {
                 directory.raiseVersion();
             }
+            try (Checkpoint checkpoint = checkpoints.acquire()) {
+                // The identity file may be lost, or restored from before a finalization.
+                directory.getClusterVersion().raiseTo(checkpoint.getFormatVersion());
+            }
             if (isForced(directory, identity)) {
                 discardDamagedCheckpointIfLogged(checkpoints, log);
             }

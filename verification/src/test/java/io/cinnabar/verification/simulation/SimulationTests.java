@@ -81,7 +81,7 @@ class SimulationTests {
     void upgradesAmidFaultsPass() {
         Queue<String> trace = new ConcurrentLinkedQueue<>();
 
-        List<Simulation.Outcome> outcomes = LongStream.rangeClosed(1, 40)
+        List<Simulation.Outcome> outcomes = LongStream.concat(LongStream.rangeClosed(1, 40), LongStream.of(2744))
                 .parallel()
                 .mapToObj(seed -> Simulation.runSeed(seed, /* hasUpgrade= */ true, trace::add))
                 .toList();

@@ -1,6 +1,7 @@
 package io.cinnabar.verification.simulation.cluster;
 
 import io.cinnabar.cluster.PeerListener;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.feed.ChangeFeed;
 import io.cinnabar.inventory.InventoryStateMachine;
@@ -401,7 +402,7 @@ public final class SimulatedMachine {
             exit();
             return;
         }
-        if (failure instanceof StorageException && String.valueOf(failure).contains("needs a later release")) {
+        if (String.valueOf(failure).contains("needs a later release") && release.max() < FormatVersion.CURRENT) {
             context.trace("replica %d: %s", getId(), failure);
             setRelease(new VersionRange(release.max(), release.max() + 1));
             exit();
