@@ -57,6 +57,10 @@ The p99 of a typical 100 ms was the same in all rows: 3 to 5 ms, 17 ms, and 80 t
 - **Checkpoints above 250,000 commands/s** are slower, and so rarer. They had followed each other without pause. The price is a longer replay after a
   crash at such rates: up to 60 s of log instead of about 20.
 
+**Together**, with one replica of 200 MB at 250,000/s on an overloaded machine, both builds at the same time, and three seeds: a command took the workers
+4.53, 4.70 and 4.81 µs before, and 3.34, 3.44 and 3.85 after. Latency followed the machine's other load: medians of 29, 23 and 158 ms before, and 41, 31 and 59 after.
+**The final build was not run with five replicas on a disk,** so the gain of the slower checkpoints is computed and not measured.
+
 ## What failed, or was not built
 
 | Attempt | Result |
