@@ -59,3 +59,15 @@ code in the cache, which JDK 25 lacks, and a smaller state.
 
 **The options gained nothing here.** The images came 0.4 s sooner, and the backlog lost that again, probably because execution is optimized later.
 That leaves a third question for separate machines: do T and H keep their gain with the former, lower thresholds?
+
+Alternated on new machines, all with the smaller prefault. An asterisk marks a run in which the host stole 7 to 23 core-seconds; the others lost at most 1.
+
+| Variant | Processor seconds | Complete, s |
+|---|---|---|
+| The former options | 28.2, 37.5*, 29.3 | 5.2, 9.5*, 5.3 |
+| T with the former thresholds | 30.2*, 24.6*, 21.9 | 8.0*, 5.5*, 4.2 |
+| T | 22.7, 20.5, 22.9 | 4.4, 3.7, 4.3 |
+| **T and F** | 27.9*, 19.5, 22.4 | 6.2*, 3.7, 4.2 |
+
+T and F stay, since a deployed replica has about 8 cores. F's own gain is only 0.5 to 0.7 s of the optimizing compiler. The former thresholds with T shorten the
+backlog here too (0.7 s against 1.1 to 1.4), and delay the images as much. Having both needs compiled execution without a long queue, and is open.
