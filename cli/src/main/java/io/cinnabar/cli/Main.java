@@ -14,6 +14,7 @@ import io.cinnabar.cli.feed.ExportCommand;
 import io.cinnabar.cli.inventory.ListDeparturesCommand;
 import io.cinnabar.cli.inventory.ManifestCommand;
 import io.cinnabar.cli.inventory.OperateCommand;
+import io.cinnabar.cli.inventory.ReaccommodateCommand;
 import io.cinnabar.cli.inventory.ReadCommands;
 import io.cinnabar.cli.inventory.SaleCommand;
 import io.cinnabar.cli.inventory.UpdateCommand;
@@ -137,6 +138,10 @@ public final class Main {
         subcommands.put("delay", () -> new OperateCommand.Delay());
         subcommands.put("block", () -> new OperateCommand.Block());
         subcommands.put("unblock", () -> new OperateCommand.Unblock());
+        subcommands.put("cancel-departure", () -> new OperateCommand.CancelDeparture());
+        subcommands.put("reinstate", () -> new OperateCommand.Reinstate());
+        subcommands.put("swap-coaches", () -> new ReaccommodateCommand.SwapCoaches());
+        subcommands.put("move-passengers", () -> new ReaccommodateCommand.MovePassengers());
         subcommands.put("retire", () -> new OperateCommand.Retire());
         subcommands.put("transfer-leader", () -> new TransferLeaderCommand());
         subcommands.put("checkpoint", () -> new CheckpointCommand());

@@ -33,6 +33,9 @@ class OperationCoverageTests {
             case GET_BOOKING -> new Exposure("booking", "get", BOOKING);
             case LOAD_DEPARTURE -> new Exposure("import", "put", DEPARTURE);
             case SET_SALES_OPEN, CONDITIONAL -> new Exposure("close-sales", "put", DEPARTURE + "/sales");
+            case SET_CANCELLED -> new Exposure("cancel-departure", "post", DEPARTURE + "/cancel");
+            case REACCOMMODATE -> new Exposure("move-passengers", "post", DEPARTURE + "/move-passengers");
+            case RESEAT_DEPARTURE -> new Exposure("swap-coaches", "post", DEPARTURE + "/swap-coaches");
             case SET_DELAY -> new Exposure("delay", "put", DEPARTURE + "/delay");
             case SET_SEATS_BLOCKED -> new Exposure("block", "post", DEPARTURE + "/block-seats");
             case RETIRE_DEPARTURE, RETIRE_WITH_BOOKINGS -> new Exposure("retire", "delete", DEPARTURE);

@@ -4,6 +4,7 @@ import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.BookingHistory;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.EventType;
+import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,10 @@ final class AfterSaleCommands {
         } else if (replacesDetails) {
             workspace.writer.writeWithDetails(EventType.BOOKING_EXCHANGED, request.tailOffset, request.tailLength);
         } else {
-            workspace.writer.write(EventType.BOOKING_EXCHANGED);
+            workspace.writer.write(
+                    request.opcode == Opcode.REACCOMMODATE
+                            ? EventType.BOOKING_REACCOMMODATED
+                            : EventType.BOOKING_EXCHANGED);
         }
         return cause;
     }

@@ -186,13 +186,10 @@ final class BookingHandlers {
         }
     }
 
-    static final class Exchange extends BookingHandler {
+    static class Exchange extends BookingHandler {
         @Override
         void parse(Request request, ByteReader reader) {
-            request.readBookingUpdate();
-            request.readLineMask();
-            request.referenceKeyCount = request.readByte("referenceKeyCount", 1, request.keyCount);
-            request.readLines();
+            request.readLineChange();
             request.flag = reader.readBoolean();
             if (request.flag) {
                 request.readDetails();

@@ -8,6 +8,7 @@ import io.cinnabar.inventory.state.EventEmitter;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DefinitionKey;
@@ -17,17 +18,21 @@ import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatAssignment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * Replaces the definition of a command's departure. Stops are matched by the command or by code, and seats by label, so indexes may
- * change; live bookings and blocked seats follow. This is rare, and takes time proportional to the bookings.
+ * change; live bookings, blocked seats and cancelled stops follow. This is rare, and takes time proportional to the bookings.
  */
 final class DefinitionReplacement {
     private final StoredDeparture departure;
@@ -42,6 +47,9 @@ final class DefinitionReplacement {
 
     /** The new packed seat of each old packed seat, or {@link StopMatcher#DROPPED}. */
     private final int[] newSeats = new int[Limits.MAX_SEATS_PER_DEPARTURE];
+
+    /** The packed new seats of the lines that the command reseats, by share and line number. */
+    private final Map<Integer, Map<Integer, char[]>> assignedSeats = new HashMap<>();
 
     DefinitionReplacement(Workspace workspace, DepartureDefinition oldDefinition, DepartureDefinition newDefinition) {
         this.oldDefinition = oldDefinition;
@@ -62,12 +70,64 @@ final class DefinitionReplacement {
         matchSeats();
     }
 
+    /** Returns false unless each assignment names another line of a live booking, with its version and seat count. */
+    boolean assignSeats(List<SeatAssignment> assignments) {
+        BookingTable table = departure.getBookings();
+        Map<BookingId, Integer> shares = new HashMap<>();
+        liveShares.forEach(share -> shares.put(new BookingId(table.getIdHigh(share), table.getIdLow(share)), share));
+        for (SeatAssignment assignment : assignments) {
+            Integer share = shares.get(assignment.id());
+            if (share == null) {
+                return false;
+            }
+            table.read(share, booking);
+            char[] seats = new char[assignment.seats().size()];
+            for (int index = 0; index < seats.length; index++) {
+                Seat seat = assignment.seats().get(index);
+                seats[index] = Line.packSeat(seat.coachIndex(), seat.seatIndex());
+            }
+            int lineNumber = assignment.lineNumber();
+            if (booking.getVersion() != assignment.expectedVersion()
+                    || (booking.getLineMask() & 1 << lineNumber) == 0
+                    || booking.getLine(lineNumber).seatCount != seats.length
+                    || assignedSeats
+                                    .computeIfAbsent(share, _ -> new HashMap<>())
+                                    .put(lineNumber, seats)
+                            != null) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the assignments would put two passengers on one seat. Requires that no booking is affected. */
+    boolean hasSeatConflict() {
+        if (assignedSeats.isEmpty()) {
+            return false;
+        }
+        BitSet occupied = new BitSet();
+        for (int share : liveShares) {
+            for (Line line : readNewLines(share)) {
+                for (int index = 0; index < line.seatCount; index++) {
+                    int firstBit = line.seats[index] * Limits.MAX_STOPS;
+                    for (int bit = firstBit + line.fromStop; bit < firstBit + line.toStop; bit++) {
+                        if (occupied.get(bit)) {
+                            return true;
+                        }
+                        occupied.set(bit);
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
     /** If the replacement would drop or move a seat of some bookings, reads the one with the lowest id into the draft. */
     boolean readAffectedBooking() {
         dropReorderedStops();
         BookingTable table = departure.getBookings();
         Optional<Integer> affectedShare = liveShares.stream()
-                .filter(share -> readLines(share).stream().anyMatch(this::isAffected))
+                .filter(this::isShareAffected)
                 .min(Comparator.comparing(share -> new BookingId(table.getIdHigh(share), table.getIdLow(share))));
         affectedShare.ifPresent(share -> table.read(share, booking));
         return affectedShare.isPresent();
@@ -84,7 +144,7 @@ final class DefinitionReplacement {
         int[] blockedSeats = departure.getSeats().listBlockedSeats();
         DefinitionKey oldKey =
                 new DefinitionKey(departure.getKey(), departure.getHeader().getDefinitionHash());
-        departure.writeDefinition(newDefinition, state);
+        departure.writeDefinition(newDefinition, state.withCancellation(mapCancellation(state.cancellation())));
         events.emitDeparture(EventType.DEPARTURE_REPLACED, departure);
         for (int seat : blockedSeats) {
             if (newSeats[seat] != DROPPED) {
@@ -94,22 +154,66 @@ final class DefinitionReplacement {
         BookingDraft before = new BookingDraft();
         for (int share : liveShares) {
             departure.getBookings().read(share, before);
-            List<Line> lines = readLines(share);
-            boolean isRemapped = lines.stream().anyMatch(this::isRemapped);
-            for (Line line : lines) {
-                line.fromStop = newStops[line.fromStop];
-                line.toStop = newStops[line.toStop];
-                for (int index = 0; index < line.seatCount; index++) {
-                    line.seats[index] = (char) newSeats[line.seats[index]];
-                }
-            }
+            boolean isReseated = assignedSeats.containsKey(share);
+            boolean isRemapped = isReseated || readLines(share).stream().anyMatch(this::isRemapped);
+            readNewLines(share);
             departure.getSeats().setOccupied(booking, true);
             departure.getBookings().update(share, booking);
             if (isRemapped) {
-                events.emitRemapping(before, oldKey.definitionHash(), booking, departure);
+                events.emitRemapping(
+                        isReseated ? EventType.BOOKING_RESEATED : EventType.BOOKING_REMAPPED,
+                        before,
+                        oldKey.definitionHash(),
+                        booking,
+                        departure);
             }
         }
         events.emitDefinition(oldKey, target -> target.writeBytes(DefinitionCodec.encode(oldDefinition)));
+    }
+
+    /** A cancelled stop without a match cancels the calls with its code, so that an ambiguous match undoes nothing. */
+    private Cancellation mapCancellation(Cancellation cancellation) {
+        List<Integer> stopIndexes = new ArrayList<>();
+        for (int oldIndex : cancellation.stopIndexes()) {
+            String code = oldDefinition.stops().get(oldIndex).code();
+            IntStream.range(0, newDefinition.stops().size())
+                    .filter(index -> newStops[oldIndex] == DROPPED
+                            ? newDefinition.stops().get(index).code().equals(code)
+                            : index == newStops[oldIndex])
+                    .forEach(stopIndexes::add);
+        }
+        return new Cancellation(cancellation.isWhole(), stopIndexes);
+    }
+
+    /** Reads a share into the draft, with the indexes of the new definition. */
+    private List<Line> readNewLines(int share) {
+        List<Line> lines = readLines(share);
+        for (Line line : lines) {
+            line.fromStop = newStops[line.fromStop];
+            line.toStop = newStops[line.toStop];
+            for (int index = 0; index < line.seatCount; index++) {
+                line.seats[index] = (char) newSeats[line.seats[index]];
+            }
+        }
+        assignedSeats
+                .getOrDefault(share, Map.of())
+                .forEach((lineNumber, seats) ->
+                        System.arraycopy(seats, 0, booking.getLine(lineNumber).seats, 0, seats.length));
+        return lines;
+    }
+
+    private boolean isShareAffected(int share) {
+        departure.getBookings().read(share, booking);
+        Set<Integer> reseatedLineNumbers =
+                assignedSeats.getOrDefault(share, Map.of()).keySet();
+        for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
+            if (isAffected(
+                    booking.getFirstLine(remaining),
+                    reseatedLineNumbers.contains(Integer.numberOfTrailingZeros(remaining)))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isRemapped(Line line) {
@@ -161,14 +265,14 @@ final class DefinitionReplacement {
         }
     }
 
-    private boolean isAffected(Line line) {
+    private boolean isAffected(Line line, boolean isReseated) {
         int fromStop = newStops[line.fromStop];
         int toStop = newStops[line.toStop];
         return fromStop == DROPPED
                 || toStop == DROPPED
                 || !newDefinition.stops().get(fromStop).pickupAllowed()
                 || !newDefinition.stops().get(toStop).dropOffAllowed()
-                || IntStream.range(0, line.seatCount).anyMatch(index -> isAffected(line.seats[index]));
+                || (!isReseated && IntStream.range(0, line.seatCount).anyMatch(index -> isAffected(line.seats[index])));
     }
 
     private boolean isAffected(char seat) {

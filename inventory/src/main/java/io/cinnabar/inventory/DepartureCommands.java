@@ -6,6 +6,7 @@ import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.inventory.state.StoredImportFence;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -47,7 +48,8 @@ final class DepartureCommands {
                         old.importSource(),
                         old.importedHash(),
                         old.removedFromTimetable(),
-                        old.delayMinutes()),
+                        old.delayMinutes(),
+                        old.cancellation()),
                 result);
     }
 
@@ -67,7 +69,8 @@ final class DepartureCommands {
                         request.importSource,
                         old.importedHash(),
                         old.removedFromTimetable(),
-                        old.delayMinutes())
+                        old.delayMinutes(),
+                        old.cancellation())
                 : new DepartureState(
                         old != null && old.status() == Status.CLOSED ? Status.CLOSED : Status.OPEN,
                         hash,
@@ -75,7 +78,8 @@ final class DepartureCommands {
                         request.importSource,
                         hash,
                         false,
-                        old == null ? 0 : old.delayMinutes());
+                        old == null ? 0 : old.delayMinutes(),
+                        old == null ? Cancellation.NONE : old.cancellation());
         return header.exists() && hasRequestedDefinition(header)
                 ? storeStatus(state, result)
                 : storeDefinition(state, result);
@@ -115,7 +119,8 @@ final class DepartureCommands {
                         request.opcode == Opcode.SUSPEND_DEPARTURE ? request.importSource : old.importSource(),
                         old.importedHash(),
                         true,
-                        old.delayMinutes()),
+                        old.delayMinutes(),
+                        old.cancellation()),
                 result);
     }
 
@@ -126,6 +131,9 @@ final class DepartureCommands {
             return Cause.DEPARTURE_NOT_FOUND;
         }
         boolean open = request.flag;
+        if (open && header.decodeState().cancellation().isWhole()) {
+            return Cause.DEPARTURE_CANCELLED;
+        }
         if (open && header.isPastCloseTime()) {
             return Cause.SALES_CLOSED;
         }
@@ -144,6 +152,31 @@ final class DepartureCommands {
         }
         departures.get(0).setState(old.withDelay(request.delayMinutes));
         emitEvent(EventType.DEPARTURE_DELAYED);
+        return accept(result, Change.UPDATED);
+    }
+
+    @Nullable
+    Cause setCancelled(ByteWriter result) {
+        DepartureHeader header = departures.getHeader(0);
+        if (!header.exists()) {
+            return Cause.DEPARTURE_NOT_FOUND;
+        }
+        if (!header.matchesHash(request.definitionHash)) {
+            return Cause.DEFINITION_CHANGED;
+        }
+        Cancellation scope = request.cancellation;
+        if (!scope.stopIndexes().isEmpty() && scope.stopIndexes().getLast() >= header.getStopCount()) {
+            return Cause.STOP_NOT_FOUND;
+        }
+        DepartureState old = header.decodeState();
+        boolean cancelled = request.flag;
+        Cancellation cancellation =
+                cancelled ? old.cancellation().add(scope) : old.cancellation().remove(scope);
+        if (cancellation.equals(old.cancellation())) {
+            return accept(result, Change.UNCHANGED);
+        }
+        departures.get(0).setState(old.withCancellation(cancellation));
+        emitEvent(cancelled ? EventType.DEPARTURE_CANCELLED : EventType.DEPARTURE_REINSTATED);
         return accept(result, Change.UPDATED);
     }
 
@@ -239,8 +272,14 @@ final class DepartureCommands {
             return Cause.KEY_COLLISION;
         }
         DefinitionReplacement replacement = new DefinitionReplacement(workspace, oldDefinition, definition);
+        if (request.opcode == Opcode.RESEAT_DEPARTURE && !replacement.assignSeats(request.assignments)) {
+            return Cause.DEPARTURE_CHANGED;
+        }
         if (replacement.readAffectedBooking()) {
             return Cause.BOOKED_SEAT_AFFECTED;
+        }
+        if (replacement.hasSeatConflict()) {
+            return Cause.SEAT_UNAVAILABLE;
         }
         if (request.opcode == Opcode.REPLACE_DEPARTURE && replacement.dropsBlock()) {
             return Cause.DEPARTURE_CHANGED;

@@ -3,6 +3,7 @@ package io.cinnabar.inventory;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.Hashes;
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
@@ -22,7 +23,11 @@ final class DepartureTags {
         for (int column = 0; column < header.getColumnCount(); column++) {
             tag = Hashes.hashId(tag, departure.getSeats().getBlockedSeats(column));
         }
-        return tag;
+        Cancellation cancellation = header.decodeState().cancellation();
+        for (int stopIndex : cancellation.stopIndexes()) {
+            tag = Hashes.hashId(tag, stopIndex);
+        }
+        return cancellation.isWhole() ? Hashes.hashId(tag, -1) : tag;
     }
 
     /** A missing departure precedes the precondition, unless the command can create it (RFC 9110, section 13.2.1). */

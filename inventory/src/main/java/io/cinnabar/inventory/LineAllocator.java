@@ -6,6 +6,7 @@ import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.inventory.state.SeatMatrix;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
 
@@ -85,10 +86,14 @@ final class LineAllocator {
         if (!header.matchesHash(requested.definitionHash)) {
             return Cause.DEFINITION_CHANGED;
         }
-        if (!header.isOnSaleFrom(line.fromStop)) {
+        Cause cause = header.checkCancellation(line.fromStop, line.toStop);
+        if (cause != null) {
+            return cause;
+        }
+        if (!header.isOnSaleFrom(line.fromStop) && !overridesClosedSales(header, line)) {
             return Cause.SALES_CLOSED;
         }
-        Cause cause = header.checkStops(line.fromStop, line.toStop);
+        cause = header.checkStops(line.fromStop, line.toStop);
         if (cause != null) {
             return cause;
         }
@@ -99,6 +104,10 @@ final class LineAllocator {
             return Cause.CLASS_NOT_FOUND;
         }
         return seatSearch.findSeats(line, requested.classIndex) ? null : Cause.SOLD_OUT;
+    }
+
+    private boolean overridesClosedSales(DepartureHeader header, Line line) {
+        return request.opcode == Opcode.REACCOMMODATE && !header.isWithdrawn() && !header.hasLeft(line.fromStop);
     }
 
     private @Nullable Cause checkNamedSeats(DepartureHeader header, Line line) {

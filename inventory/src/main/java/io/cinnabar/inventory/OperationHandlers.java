@@ -33,6 +33,9 @@ final class OperationHandlers {
             case SET_SALES_OPEN -> new DepartureHandlers.SetSalesOpen();
             case SET_DELAY -> new DepartureHandlers.SetDelay();
             case SET_SEATS_BLOCKED -> new DepartureHandlers.SetSeatsBlocked();
+            case SET_CANCELLED -> new DisruptionHandlers.SetCancelled();
+            case REACCOMMODATE -> new DisruptionHandlers.Reaccommodate();
+            case RESEAT_DEPARTURE -> new DisruptionHandlers.ReseatDeparture();
             case CONDITIONAL -> new DepartureHandlers.Conditional();
             case RETIRE_DEPARTURE, RETIRE_WITH_BOOKINGS -> new DepartureHandlers.Retire();
             case IMPORT_DEPARTURE -> new ImportHandlers.Import();

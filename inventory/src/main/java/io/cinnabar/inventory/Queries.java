@@ -26,8 +26,8 @@ final class Queries {
     private final ResultEncoder encoder;
     private final LowestBookings lowestBookings = new LowestBookings();
 
-    /** They end a manifest unless all are unknown. A client of release 0.2 ignores them. */
-    private final ByteWriter sales = new ByteWriter();
+    /** They end a manifest unless all are empty. A client of release 0.2 ignores them. */
+    private final ByteWriter trailers = new ByteWriter();
 
     private final int[] freeSeatCounts = new int[Limits.MAX_COACHES];
 
@@ -49,8 +49,9 @@ final class Queries {
         Cause cause = workspace.readBooking();
         if (cause == null) {
             encoder.writeBooking(result.writeBoolean(true), true);
-            if (workspace.booking.hasSale()) {
-                workspace.booking.writeSale(result);
+            int length = result.getLength();
+            if (!encoder.writeBookingTrailer(result)) {
+                result.truncate(length);
             }
         }
         return cause;
@@ -102,18 +103,18 @@ final class Queries {
         int maxPageBytes = Limits.MANIFEST_PAGE_BYTES * Math.ceilDiv(request.maxBookingCount, 1024);
         int countOffset = result.writeBoolean(true).reserve(Short.BYTES);
         int count = 0;
-        boolean hasSales = false;
-        sales.truncate(0);
+        boolean hasTrailers = false;
+        trailers.truncate(0);
         while (count < Math.min(selectedCount, request.maxBookingCount)
                 && result.getLength() - countOffset < maxPageBytes) {
             departures.get(0).getBookings().read(lowestBookings.getShare(count), workspace.booking);
             count++;
             encoder.writeBooking(result, request.flag);
-            workspace.booking.writeSale(sales);
-            hasSales |= workspace.booking.hasSale();
+            hasTrailers |= encoder.writeBookingTrailer(trailers);
         }
         Bytes.putShort(result.getArray(), countOffset, count);
-        result.writeBoolean(count < selectedCount).writeBytes(sales.getArray(), 0, hasSales ? sales.getLength() : 0);
+        result.writeBoolean(count < selectedCount)
+                .writeBytes(trailers.getArray(), 0, hasTrailers ? trailers.getLength() : 0);
         return null;
     }
 
@@ -129,7 +130,7 @@ final class Queries {
                 if (table.isLive(share)) {
                     table.read(share, workspace.booking);
                     encoder.writeBooking(result, false);
-                    workspace.booking.writeSale(result);
+                    encoder.writeBookingTrailer(result);
                 }
             });
         }
@@ -161,10 +162,13 @@ final class Queries {
         if (!header.exists()) {
             return Cause.DEPARTURE_NOT_FOUND;
         }
-        header.writeDefinition(result.writeBoolean(true)
+        int[] blockedSeats =
+                header.hasBlockedSeats() ? departures.get(0).getSeats().listBlockedSeats() : new int[0];
+        result.writeBoolean(true)
                 .writeLong(DepartureTags.computeTag(departures.get(0)))
-                .writeInt(header.getDefinitionHash())
-                .writeBoolean(header.isSalesOpen()));
+                .writeShort(blockedSeats.length);
+        Arrays.stream(blockedSeats).forEach(result::writeShort);
+        header.writeDefinition(result.writeInt(header.getDefinitionHash()).writeBoolean(header.isSalesOpen()));
         return null;
     }
 
@@ -241,7 +245,8 @@ final class Queries {
             freeSeatCounts[header.getClassIndex(coachIndex)] += count - earlierCount;
             earlierCount = count;
         }
-        writeDepartureStatus(result, header, header.isOnSaleFrom(fromStop)).writeByte(classCount);
+        boolean isOnSale = header.isOnSaleFrom(fromStop) && header.checkCancellation(fromStop, toStop) == null;
+        writeDepartureStatus(result, header, isOnSale).writeByte(classCount);
         for (int classIndex = 0; classIndex < classCount; classIndex++) {
             result.writeShort(freeSeatCounts[classIndex]);
         }

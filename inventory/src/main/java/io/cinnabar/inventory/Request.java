@@ -6,6 +6,7 @@ import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.Varints;
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -16,7 +17,9 @@ import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Precondition;
+import io.cinnabar.protocol.inventory.SeatAssignment;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +73,7 @@ final class Request {
     final RequestedLine[] lines = new RequestedLine[Limits.MAX_LINES_PER_BOOKING];
     int lineCount;
 
-    /** Whether sales open, seats are blocked, an exchange has details, a manifest includes details, or a departure must be empty. */
+    /** Whether sales open, seats are blocked, a scope is cancelled, an exchange has details, a manifest includes details, or a departure must be empty. */
     boolean flag;
 
     boolean hasCursor;
@@ -107,6 +110,8 @@ final class Request {
 
     int delayMinutes;
     int confirmedBookingCount;
+    Cancellation cancellation = Cancellation.NONE;
+    List<SeatAssignment> assignments = List.of();
     DepartureFilter filter = DepartureFilter.ALL;
 
     /** The end of the envelope: details, a definition, seats to block or leg ranges. */
@@ -139,6 +144,7 @@ final class Request {
         }
         expectedFence = null;
         precondition = null;
+        expectedState = null;
         importRecord = null;
         outerOpcode = opcode;
         getHandler().parse(this, reader);
@@ -155,7 +161,11 @@ final class Request {
     }
 
     int getSinceVersion() {
-        return Math.max(outerOpcode.getSinceVersion(), opcode.getSinceVersion());
+        boolean hasCancellation =
+                expectedState != null && !expectedState.cancellation().isEmpty();
+        return Math.max(
+                hasCancellation ? Opcode.SET_CANCELLED.getSinceVersion() : outerOpcode.getSinceVersion(),
+                opcode.getSinceVersion());
     }
 
     long getPartMask(int keyIndex) {
@@ -224,6 +234,14 @@ final class Request {
             throw new MalformedMessageException("lineMask=%x has a line number above 31".formatted(mask));
         }
         lineMask = (int) mask;
+    }
+
+    /** Reads the booking, the lines to replace and the new ones. */
+    void readLineChange() {
+        readBookingUpdate();
+        readLineMask();
+        referenceKeyCount = readByte("referenceKeyCount", 1, keyCount);
+        readLines();
     }
 
     void readDetails() {

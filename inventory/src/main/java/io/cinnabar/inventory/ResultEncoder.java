@@ -71,6 +71,20 @@ final class ResultEncoder {
         }
     }
 
+    /** Writes the sale, and the mask of the lines that a cancellation affects. Returns whether it has either. */
+    boolean writeBookingTrailer(ByteWriter result) {
+        booking.writeSale(result);
+        long disruptedLineMask = 0;
+        for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
+            Line line = booking.getFirstLine(remaining);
+            if (workspace.departures.getHeader(line.keyIndex).checkCancellation(line.fromStop, line.toStop) != null) {
+                disruptedLineMask |= 1L << Integer.numberOfTrailingZeros(remaining);
+            }
+        }
+        Varints.write(result, disruptedLineMask);
+        return booking.hasSale() || disruptedLineMask != 0;
+    }
+
     private void writeStatus(ByteWriter result) {
         result.writeEnum(booking.isHeld() ? BookingStatus.HELD : BookingStatus.PURCHASED);
         Varints.write(result, booking.getVersion());

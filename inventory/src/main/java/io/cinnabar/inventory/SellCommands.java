@@ -104,7 +104,7 @@ final class SellCommands {
         return cause;
     }
 
-    /** A hold is atomic, so one that has lost a departure, or whose train has left or is withdrawn, can only be released. */
+    /** A hold is atomic, so one that has lost a departure, or whose train has left, is withdrawn or is cancelled, can only be released. */
     private @Nullable Cause readCompleteHold() {
         Cause cause = workspace.readBookingForUpdate(BookingStatus.HELD);
         if (cause != null) {
@@ -116,6 +116,10 @@ final class SellCommands {
         for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
             Line line = booking.getFirstLine(remaining);
             DepartureHeader header = departures.getHeader(line.keyIndex);
+            cause = header.checkCancellation(line.fromStop, line.toStop);
+            if (cause != null) {
+                return cause;
+            }
             if (header.hasLeft(line.fromStop) || header.isWithdrawn()) {
                 return Cause.SALES_CLOSED;
             }

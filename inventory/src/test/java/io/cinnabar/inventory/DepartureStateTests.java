@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
@@ -73,7 +74,14 @@ class DepartureStateTests extends InventoryTestBase {
         load(SHRUNK);
         assertThat(readRow().state())
                 .isEqualTo(new DepartureState(
-                        Status.OPEN, SHRUNK.computeHash(), Origin.OPERATOR, "feed", IMPORTED.computeHash(), false, 0));
+                        Status.OPEN,
+                        SHRUNK.computeHash(),
+                        Origin.OPERATOR,
+                        "feed",
+                        IMPORTED.computeHash(),
+                        false,
+                        0,
+                        Cancellation.NONE));
         load(IMPORTED);
         assertThat(readRow().state()).isEqualTo(imported);
     }

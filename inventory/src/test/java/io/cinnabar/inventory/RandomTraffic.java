@@ -1,7 +1,9 @@
 package io.cinnabar.inventory;
 
+import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -17,6 +19,7 @@ import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatAssignment;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -42,6 +45,7 @@ final class RandomTraffic {
     private ImportFence fence = ImportFence.INITIAL;
     private DepartureId lastRetiredDeparture;
     private int unconfirmedBookingCount;
+    private Receipt lastSale;
 
     /** A departure accepts an id only once, so {@link #createCommand} moves the range of ids. */
     private int createdCommandCount;
@@ -63,6 +67,7 @@ final class RandomTraffic {
         }
         if (result.isAccepted() && result.getValue() instanceof Receipt receipt) {
             references.add(receipt.reference());
+            lastSale = receipt.addedLines().isEmpty() ? lastSale : receipt;
             if (references.size() > 40) {
                 references.remove(random.nextInt(references.size()));
             }
@@ -77,6 +82,9 @@ final class RandomTraffic {
         }
         if (!plannedCommands.isEmpty()) {
             return plannedCommands.remove();
+        }
+        if (lastSale != null && random.nextInt(40) == 0) {
+            return createDisruptionCommand(now);
         }
         if (random.nextInt(50) > 0) {
             Command<?> command = createFirstReleaseCommand(now);
@@ -162,6 +170,31 @@ final class RandomTraffic {
                         chooseDeparture(), random.nextBoolean() ? null : createId(), 5, random.nextBoolean());
             default -> new Query.GetDeparture(chooseDeparture());
         };
+    }
+
+    private Command<?> createDisruptionCommand(long now) {
+        return switch (random.nextInt(6)) {
+            case 0 -> {
+                DepartureId departure = chooseDeparture();
+                Cancellation scope = new Cancellation(random.nextBoolean(), List.of(random.nextInt(7)));
+                plannedCommands.add(createFirstReleaseCommand(now));
+                plannedCommands.add(new Command.SetCancelled(departure, scope, false, DepartureDefinition.ANY_HASH));
+                yield new Command.SetCancelled(departure, scope, true, DepartureDefinition.ANY_HASH);
+            }
+            case 1, 2, 3 -> createReseating(addArrival(createDefinition(now)));
+            default ->
+                new Command.Reaccommodate(chooseReference(), Command.ANY_VERSION, Command.ALL_LINES, createLines());
+        };
+    }
+
+    private Command<?> createReseating(DepartureDefinition model) {
+        BookedLine line = lastSale.addedLines().getFirst();
+        List<Seat> seats = line.seats().stream()
+                .map(_ -> new Seat(random.nextInt(3), random.nextInt(8)))
+                .toList();
+        return new Command.ReseatDeparture(
+                new DepartureDefinition(line.departure(), model.stops(), model.coaches(), null, model.retireTime()),
+                List.of(new SeatAssignment(lastSale.reference().id(), lastSale.version(), line.lineNumber(), seats)));
     }
 
     private Command<?> createDepartureCommand(long now) {

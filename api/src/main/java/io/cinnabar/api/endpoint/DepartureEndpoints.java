@@ -35,7 +35,7 @@ final class DepartureEndpoints {
     static final String DEPARTURE_PATH = "/v1/departures/{train}/{date}";
 
     /** Enough for the largest definition, and for all its seats by name. */
-    private static final int MAX_ADMIN_BODY_BYTES = 1024 * 1024;
+    static final int MAX_ADMIN_BODY_BYTES = 1024 * 1024;
 
     private static final int MAX_LOADED_DEPARTURE_COUNT = 100;
     private static final int DEFAULT_PAGE_LIMIT = 100;
@@ -80,6 +80,8 @@ final class DepartureEndpoints {
         }
     }
 
+    record CancellationBody(@Nullable List<String> stops) {}
+
     record ChangeBody(Change change) {}
 
     private interface DepartureOperation {
@@ -114,6 +116,8 @@ final class DepartureEndpoints {
                         .withQueryParameters("delete_bookings"),
                 createCommandRoute("PUT", "/delay", DepartureEndpoints::setDelay),
                 createCommandRoute("PUT", "/sales", DepartureEndpoints::setSalesOpen),
+                createCancellationRoute("/cancel", true),
+                createCancellationRoute("/reinstate", false),
                 createBlockRoute("/block-seats", true),
                 createBlockRoute("/unblock-seats", false));
     }
@@ -136,6 +140,19 @@ final class DepartureEndpoints {
                                         .run(target, request, parseDeparture(request), requestId)
                                         .thenApply(DepartureEndpoints::toChangeResponse)))
                 .withPreconditions();
+    }
+
+    private Route createCancellationRoute(String suffix, boolean cancelled) {
+        return createCommandRoute(
+                "POST",
+                suffix,
+                (target, request, departure, requestId) -> target.getDisruptions()
+                        .setCancelled(
+                                departure,
+                                request.parseBody(CancellationBody.class).stops(),
+                                cancelled,
+                                parsePrecondition(request),
+                                requestId));
     }
 
     private Route createBlockRoute(String suffix, boolean blocked) {

@@ -364,6 +364,70 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Change'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/cancel:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    post:
+      operationId: cancelDeparture
+      summary: Cancel a departure or some of its stops, and keep its bookings
+      security: [{token: [admin]}]
+      parameters:
+        - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CancellationRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Change'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/reinstate:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    post:
+      operationId: reinstateDeparture
+      summary: Undo the cancellation with the same body
+      security: [{token: [admin]}]
+      parameters:
+        - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CancellationRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Change'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/swap-coaches:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    post:
+      operationId: swapCoaches
+      summary: Replace the coaches and reseat atomically; safe to repeat
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SwapRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Reaccommodation'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/move-passengers:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    post:
+      operationId: movePassengers
+      summary: Move bookings to other departures; a repeat moves those that remain
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/MoveRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Reaccommodation'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/departures/{train}/{date}/block-seats:
     parameters:
       - {$ref: '#/components/parameters/Train'}
@@ -535,6 +599,9 @@ components:
     To: {name: to, in: query, schema: {$ref: '#/components/schemas/To'}}
 
   responses:
+    Reaccommodation:
+      description: The bookings that moved, and those that did not fit.
+      content: {application/json: {schema: {$ref: '#/components/schemas/ReaccommodationReport'}}}
     NewBooking:
       description: The new booking.
       headers:
@@ -776,12 +843,12 @@ components:
         time: {$ref: '#/components/schemas/Time'}
         type:
           type: string
-          description: 'Later releases add types. Known: BOOKING_HELD, BOOKING_BOUGHT, BOOKING_PURCHASED, BOOKING_EXTENDED, BOOKING_RELEASED, BOOKING_CANCELLED, BOOKING_EXCHANGED, BOOKING_DETAILS_ERASED, BOOKING_EXPIRED, BOOKING_RETIRED, BOOKING_REMAPPED, DEPARTURE_CREATED, DEPARTURE_REPLACED, DEPARTURE_STATUS_CHANGED, DEPARTURE_DELAYED, DEPARTURE_SEATS_BLOCKED, DEPARTURE_SEATS_UNBLOCKED, DEPARTURE_RETIRED.'
+          description: 'Later releases add types. Known: BOOKING_HELD, BOOKING_BOUGHT, BOOKING_PURCHASED, BOOKING_EXTENDED, BOOKING_RELEASED, BOOKING_CANCELLED, BOOKING_EXCHANGED, BOOKING_DETAILS_ERASED, BOOKING_EXPIRED, BOOKING_RETIRED, BOOKING_REMAPPED, BOOKING_RESEATED, BOOKING_REACCOMMODATED, DEPARTURE_CANCELLED, DEPARTURE_REINSTATED, DEPARTURE_CREATED, DEPARTURE_REPLACED, DEPARTURE_STATUS_CHANGED, DEPARTURE_DELAYED, DEPARTURE_SEATS_BLOCKED, DEPARTURE_SEATS_UNBLOCKED, DEPARTURE_RETIRED.'
         token_name: {type: string, description: 'Absent without TLS, and if time caused the event.'}
         booking: {$ref: '#/components/schemas/BookingChange'}
         departure: {$ref: '#/components/schemas/DepartureChange'}
     BookingChange:
-      description: BOOKING_EXPIRED, BOOKING_RETIRED and BOOKING_REMAPPED have only the lines on one departure, and keep the status and version.
+      description: BOOKING_EXPIRED, BOOKING_RETIRED, BOOKING_REMAPPED and BOOKING_RESEATED have only the lines on one departure, and keep the status and version.
       type: object
       additionalProperties: false
       required: [id, reference, status, version, lines_before, lines_after]
@@ -798,12 +865,14 @@ components:
     DepartureChange:
       type: object
       additionalProperties: false
-      required: [train, date, status, delay_minutes]
+      required: [train, date, status, delay_minutes, cancelled]
       properties:
         train: {$ref: '#/components/schemas/Label'}
         date: {$ref: '#/components/schemas/Date'}
         status: {type: string, description: As in `DepartureSummary`.}
         delay_minutes: {type: integer}
+        cancelled: {type: boolean}
+        cancelled_stop_indexes: {$ref: '#/components/schemas/CancelledStopIndexes'}
         seats: {type: array, items: {$ref: '#/components/schemas/Seat'}, description: Those that were blocked or unblocked.}
     DeparturePage:
       type: object
@@ -817,7 +886,7 @@ components:
     DepartureSummary:
       type: object
       additionalProperties: false
-      required: [train, date, status, sales_open, has_bookings, delay_minutes, definition_hash, origin, removed_from_timetable]
+      required: [train, date, status, sales_open, has_bookings, delay_minutes, definition_hash, origin, removed_from_timetable, cancelled]
       properties:
         train: {$ref: '#/components/schemas/Label'}
         date: {$ref: '#/components/schemas/Date'}
@@ -828,6 +897,8 @@ components:
         sales_open: {type: boolean, description: Whether any stop is on sale now.}
         has_bookings: {type: boolean, description: Purchased ones or unexpired holds.}
         delay_minutes: {type: integer}
+        cancelled: {type: boolean}
+        cancelled_stop_indexes: {$ref: '#/components/schemas/CancelledStopIndexes'}
         definition_hash: {type: integer, description: Changes with the definition.}
         origin:
           type: string
@@ -835,6 +906,67 @@ components:
           description: Who loaded the current definition; unknown if that was before release 0.2.0.
         import_source: {type: string, description: What the last import recorded.}
         removed_from_timetable: {type: boolean, description: Whether the last import found it gone from its timetable.}
+    CancellationRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        stops: {type: array, minItems: 1, maxItems: 128, items: {type: string}, description: 'Stop codes or names; `CODE#2` is only the second call. Default: the whole departure.'}
+    CancelledStopIndexes: {type: array, items: {type: integer}, description: Indexes in the departure's `stops`. Absent if none is cancelled.}
+    SwapRequest:
+      type: object
+      additionalProperties: false
+      required: [coaches]
+      properties:
+        coaches: {type: array, minItems: 1, maxItems: 32, items: {$ref: '#/components/schemas/Coach'}}
+        dry_run: {type: boolean, default: false}
+    MoveRequest:
+      type: object
+      additionalProperties: false
+      required: [targets]
+      properties:
+        targets:
+          description: In order of preference.
+          type: array
+          minItems: 1
+          maxItems: 16
+          items:
+            type: object
+            additionalProperties: false
+            required: [train, date]
+            properties:
+              train: {$ref: '#/components/schemas/Label'}
+              date: {$ref: '#/components/schemas/Date'}
+        booking_ids: {type: array, minItems: 1, items: {$ref: '#/components/schemas/BookingId'}, description: 'Default: the bookings that a cancellation affects.'}
+        dry_run: {type: boolean, default: false}
+    ReaccommodationReport:
+      type: object
+      additionalProperties: false
+      required: [applied, moved, unplaced]
+      properties:
+        applied: {type: boolean, description: 'False for a dry run, and for a swap with unplaced bookings. `moved` is then a forecast.'}
+        moved:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, reference, has_other_departures, lines_before, lines_after]
+            properties:
+              id: {$ref: '#/components/schemas/BookingId'}
+              reference: {type: string}
+              has_other_departures: {type: boolean, description: Whether a connection may need a check.}
+              lines_before: {type: array, items: {$ref: '#/components/schemas/Line'}}
+              lines_after: {type: array, items: {$ref: '#/components/schemas/Line'}}
+        unplaced:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, reference, lines, causes]
+            properties:
+              id: {$ref: '#/components/schemas/BookingId'}
+              reference: {type: string}
+              lines: {type: array, items: {$ref: '#/components/schemas/Line'}}
+              causes: {type: array, items: {type: string}, description: 'A rejection such as `SOLD_OUT` for each departure tried, or one about the booking.'}
     DelayRequest:
       type: object
       additionalProperties: false
@@ -873,6 +1005,7 @@ components:
         details: {$ref: '#/components/schemas/Details'}
         sale_time: {$ref: '#/components/schemas/SaleTime'}
         seller: {$ref: '#/components/schemas/Seller'}
+        disrupted_line_numbers: {type: array, items: {type: integer}, description: 'The lines whose train, or first or last stop, is cancelled. Absent if none.'}
     Line:
       type: object
       additionalProperties: false
@@ -1196,6 +1329,10 @@ components:
           description: "412: the departure has changed since it was read, or does not satisfy the precondition"
         - const: urn:cinnabar:problem:sales-open-mismatch
           description: "409: sales_open differs from the departure's; a definition does not open or close sales"
+        - const: urn:cinnabar:problem:departure-cancelled
+          description: "409: the departure is cancelled"
+        - const: urn:cinnabar:problem:stop-cancelled
+          description: "409: the train's call at the first or last stop of the range is cancelled"
         - const: urn:cinnabar:problem:concurrent-import
           description: "409: another import has changed departures since this one compared them"
         - const: urn:cinnabar:problem:bookings-not-confirmed

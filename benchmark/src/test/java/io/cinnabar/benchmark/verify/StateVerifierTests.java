@@ -126,7 +126,14 @@ class StateVerifierTests {
                 .toList();
         Booking other = purchased.get(1);
         Booking overlapping = new Booking(
-                other.reference(), other.status(), 1, 0, purchased.getFirst().lines(), new byte[0], other.sale());
+                other.reference(),
+                other.status(),
+                1,
+                0,
+                purchased.getFirst().lines(),
+                new byte[0],
+                other.sale(),
+                List.of());
 
         new ManifestAudit(sales.getWorkload())
                 .checkManifest(

@@ -68,11 +68,20 @@ public final class ListDeparturesCommand extends ClientCommand {
         DepartureState state = summary.state();
         table.addRow(
                 summary.id().toString(),
-                state.status() == DepartureState.Status.OPEN && !summary.salesOpen()
-                        ? "ended"
-                        : Table.formatConstant(state.status()),
+                formatSales(summary),
                 summary.hasBookings() ? "yes" : "no",
                 Table.formatConstant(state.origin()),
                 state.delayMinutes() == 0 ? null : state.delayMinutes() + " min");
+    }
+
+    private static String formatSales(DepartureSummary summary) {
+        DepartureState state = summary.state();
+        if (state.cancellation().isWhole()) {
+            return "cancelled";
+        }
+        String sales = state.status() == DepartureState.Status.OPEN && !summary.salesOpen()
+                ? "ended"
+                : Table.formatConstant(state.status());
+        return state.cancellation().isEmpty() ? sales : sales + ", stops cancelled";
     }
 }

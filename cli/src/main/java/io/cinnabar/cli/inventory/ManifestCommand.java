@@ -12,6 +12,7 @@ import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.timetable.csv.ManifestCsv;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -73,10 +74,12 @@ public final class ManifestCommand extends InventoryCommand {
     }
 
     private static void addRows(Table table, NamedBooking booking) {
+        List<Integer> disrupted = booking.disruptedLineNumbers();
         for (NamedLine line : booking.lines()) {
             table.addRow(
                     booking.reference(),
-                    Table.formatConstant(booking.status()),
+                    Table.formatConstant(booking.status())
+                            + (disrupted != null && disrupted.contains(line.lineNumber()) ? ", disrupted" : ""),
                     line.from().code(),
                     line.to().code(),
                     TextFormat.formatSeats(line),

@@ -11,6 +11,7 @@ import io.cinnabar.protocol.inventory.Precondition;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Parameters;
 
@@ -142,6 +143,33 @@ public abstract class OperateCommand extends InventoryCommand.Write {
         @Override
         CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
             return inventory.setSeatsBlocked(departure, seats, false, precondition, getRequestId());
+        }
+    }
+
+    /** {@code cinnabar cancel-departure}. */
+    @CommandLine.Command(
+            name = "cancel-departure",
+            description = "Cancels a departure, or some of its stops. Its bookings stay.")
+    public static class CancelDeparture extends OperateCommand {
+        @CommandLine.Option(
+                names = "--stop",
+                paramLabel = "STOP",
+                description = "Only this stop, by code or name. Repeatable.")
+        @Nullable
+        List<String> stops;
+
+        @Override
+        CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
+            return inventory.getDisruptions().setCancelled(departure, stops, true, precondition, getRequestId());
+        }
+    }
+
+    /** {@code cinnabar reinstate}. */
+    @CommandLine.Command(name = "reinstate", description = "Undoes a cancel-departure with the same arguments.")
+    public static final class Reinstate extends CancelDeparture {
+        @Override
+        CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
+            return inventory.getDisruptions().setCancelled(departure, stops, false, precondition, getRequestId());
         }
     }
 }

@@ -37,6 +37,9 @@ final class TextFormat {
         if (booking.seller() != null) {
             out.println("Seller     " + booking.seller());
         }
+        if (booking.disruptedLineNumbers() != null) {
+            out.println("Disrupted  lines " + booking.disruptedLineNumbers() + ": the train or a stop is cancelled");
+        }
         if (booking.details().length > 0) {
             out.println("Details    " + formatDetails(booking));
         }

@@ -78,6 +78,14 @@ final class EventNames {
                         .map(seat -> new NamedSeat(seat.coach(), seat.seat()))
                         .toList();
         return new NamedEvent.DepartureChange(
-                id.getTrain(), id.getServiceDate(), event.status(), event.delayMinutes(), seats);
+                id.getTrain(),
+                id.getServiceDate(),
+                event.status(),
+                event.delayMinutes(),
+                event.cancellation().isWhole(),
+                event.cancellation().stopIndexes().isEmpty()
+                        ? null
+                        : event.cancellation().stopIndexes(),
+                seats);
     }
 }

@@ -41,5 +41,7 @@ public record NamedEvent(
             LocalDate date,
             DepartureState.Status status,
             int delayMinutes,
+            boolean cancelled,
+            @Nullable List<Integer> cancelledStopIndexes,
             @Nullable List<NamedSeat> seats) {}
 }

@@ -68,6 +68,17 @@ final class Fingerprints {
         return computeFingerprint(writer);
     }
 
+    static long computeForCancellation(
+            DepartureId departure, List<String> stops, boolean cancelled, Precondition precondition) {
+        ByteWriter writer = Opcode.SET_CANCELLED
+                .write(new ByteWriter())
+                .writeLong(departure.getSegmentKey())
+                .writeBoolean(cancelled)
+                .writeList(stops, (stop, target) -> target.writeString(stop));
+        precondition.write(writer);
+        return computeFingerprint(writer);
+    }
+
     private static ByteWriter encodeCommand(Command<?> command) {
         ByteWriter writer = new ByteWriter();
         command.encode(writer, 0, 0, 0);

@@ -310,7 +310,7 @@ final class NameResolver {
     }
 
     /** Returns the indexes of the calls that {@code text} names; at least one. */
-    private List<Integer> findStops(String text) {
+    List<Integer> findStops(String text) {
         List<Integer> calls = findCalls(text);
         if (!calls.isEmpty()) {
             return calls;

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A live hold or a purchased booking; see {@link Booking}. Only a hold has an {@code expiryTime}. See {@link Sale} for the last two. */
+/** A live hold or a purchased booking; see {@link Booking}. Only a hold has an {@code expiryTime}. See {@link Sale} for the sale time and the seller. {@code disruptedLineNumbers} is null if there are none. */
 public record NamedBooking(
         String id,
         String reference,
@@ -19,7 +19,8 @@ public record NamedBooking(
         List<NamedLine> lines,
         byte[] details,
         @Nullable Instant saleTime,
-        @Nullable String seller) {
+        @Nullable String seller,
+        @Nullable List<Integer> disruptedLineNumbers) {
 
     public static NamedBooking from(Booking booking, List<NamedLine> lines) {
         return new NamedBooking(
@@ -31,7 +32,8 @@ public record NamedBooking(
                 lines,
                 booking.details(),
                 booking.sale().findTime(),
-                booking.sale().findSeller());
+                booking.sale().findSeller(),
+                booking.disruptedLineNumbers().isEmpty() ? null : booking.disruptedLineNumbers());
     }
 
     /** Returns the details if they are UTF-8 whose only control characters are tabs and line ends. */

@@ -3,6 +3,7 @@ package io.cinnabar.client.named;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import java.time.LocalDate;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link DepartureSummary} and its {@link DepartureState}, as HTTP and the command line show them. */
@@ -16,7 +17,9 @@ public record NamedDepartureSummary(
         int definitionHash,
         DepartureState.Origin origin,
         @Nullable String importSource,
-        boolean removedFromTimetable) {
+        boolean removedFromTimetable,
+        boolean cancelled,
+        @Nullable List<Integer> cancelledStopIndexes) {
 
     public static NamedDepartureSummary from(DepartureSummary summary) {
         DepartureState state = summary.state();
@@ -30,6 +33,10 @@ public record NamedDepartureSummary(
                 state.definitionHash(),
                 state.origin(),
                 state.importSource().isEmpty() ? null : state.importSource(),
-                state.removedFromTimetable());
+                state.removedFromTimetable(),
+                state.cancellation().isWhole(),
+                state.cancellation().stopIndexes().isEmpty()
+                        ? null
+                        : state.cancellation().stopIndexes());
     }
 }

@@ -184,6 +184,10 @@ public final class NamedInventory {
         return commands.setSeatsBlocked(departure, List.copyOf(seats), blocked, precondition, requestId);
     }
 
+    public Disruptions getDisruptions() {
+        return new Disruptions(submitter, cache);
+    }
+
     /** Accepts every reference that the booking has ever had. */
     public CompletableFuture<NamedResult<NamedBooking>> getBooking(BookingReference reference) {
         return bookings.useBooking(

@@ -9,7 +9,6 @@ import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +63,7 @@ final class PendingRequest<T> {
      */
     CompletableFuture<NamedResult<T>> finish(CompletableFuture<NamedResult<T>> attempts) {
         return attempts.thenCompose(this::storeRejection).exceptionallyCompose(failure -> {
-            Throwable cause =
-                    failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+            Throwable cause = Futures.unwrapFailure(failure);
             if (hasUnstoredResult && submitter.isRequestIdReused(cause)) {
                 return failAfterFence(cause);
             }

@@ -3,6 +3,7 @@ package io.cinnabar.inventory.state;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *  82  u8   coach count
  *  83  u8   class count
  *  84  u8   the columns of the seat matrix
+ *  85  u8   whether the departure is cancelled, and whether any stop is
  *  86  u16  blocked seat count
  *  88  i32  definition hash
  *  92  i32  the {@link DefinitionBlock}, or 0 if the segment has only a history
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * 104  i64  retire time: the scheduled one, but not before the arrival
  * 112  i64  the earliest time at which the train leaves a stop
  * 120  per coach: u16 the number of its first seat, u8 seat count - 1, u8 class index
- *      per stop: u8 pickup and drop-off flags
+ *      per stop: u8 pickup, drop-off and cancellation flags
  *      padding to 8 bytes, then the {@link SeatMatrix}
  * </pre>
  *
@@ -50,6 +52,10 @@ public final class DepartureHeader {
     private static final int COACH_BYTES = 4;
     private static final int PICKUP_FLAG = 1;
     private static final int DROP_OFF_FLAG = 2;
+    private static final int STOP_CANCELLED_FLAG = 4;
+    private static final int CANCELLATION_BYTE_INDEX = 5;
+    private static final int WHOLE_CANCELLATION_FLAG = 1;
+    private static final int STOP_CANCELLATION_FLAG = 2;
     private static final Status[] STATUSES = Status.values();
 
     private final StoredDeparture departure;
@@ -171,6 +177,21 @@ public final class DepartureHeader {
         departure.image.putInt(departure.root + HASH_OFFSET, state.definitionHash());
         writeStatus(state.status());
         refresh();
+        if (hasCancellation() || !state.cancellation().isEmpty()) {
+            writeCancellationFlags(state.cancellation());
+        }
+    }
+
+    private void writeCancellationFlags(Cancellation cancellation) {
+        for (int stopIndex = 0; stopIndex < getStopCount(); stopIndex++) {
+            int flag = cancellation.stopIndexes().contains(stopIndex) ? STOP_CANCELLED_FLAG : 0;
+            departure.image.putByte(
+                    locateStop(stopIndex), (byte) ((getStopFlags(stopIndex) & ~STOP_CANCELLED_FLAG) | flag));
+        }
+        int flags = (cancellation.isWhole() ? WHOLE_CANCELLATION_FLAG : 0)
+                | (cancellation.stopIndexes().isEmpty() ? 0 : STOP_CANCELLATION_FLAG);
+        departure.image.putByte(departure.root + COUNTS_OFFSET + CANCELLATION_BYTE_INDEX, (byte) flags);
+        refresh();
     }
 
     /** Writes what remains of a departure that an operator retired, to a header that is zero. */
@@ -224,7 +245,28 @@ public final class DepartureHeader {
     }
 
     public boolean isSalesOpen() {
-        return getStatus() == Status.OPEN && !isPastCloseTime();
+        return getStatus() == Status.OPEN && !isCancelled() && !isPastCloseTime();
+    }
+
+    private boolean hasCancellation() {
+        return getCount(counts, CANCELLATION_BYTE_INDEX) != 0;
+    }
+
+    private boolean isCancelled() {
+        return (getCount(counts, CANCELLATION_BYTE_INDEX) & WHOLE_CANCELLATION_FLAG) != 0;
+    }
+
+    /** Returns which cancellation affects a journey between these stops, or null. The stops need not exist. */
+    public @Nullable Cause checkCancellation(int fromStop, int toStop) {
+        if (!hasCancellation()) {
+            return null;
+        }
+        if (isCancelled()) {
+            return Cause.DEPARTURE_CANCELLED;
+        }
+        return toStop < getStopCount() && ((getStopFlags(fromStop) | getStopFlags(toStop)) & STOP_CANCELLED_FLAG) != 0
+                ? Cause.STOP_CANCELLED
+                : null;
     }
 
     public boolean isPastCloseTime() {
@@ -323,11 +365,10 @@ public final class DepartureHeader {
         if (toStop >= getStopCount()) {
             return Cause.STOP_NOT_FOUND;
         }
-        int stopsOffset = departure.root + COACHES_OFFSET + getCoachCount() * COACH_BYTES;
-        if ((departure.image.getByte(stopsOffset + fromStop) & PICKUP_FLAG) == 0) {
+        if ((getStopFlags(fromStop) & PICKUP_FLAG) == 0) {
             return Cause.PICKUP_NOT_ALLOWED;
         }
-        return (departure.image.getByte(stopsOffset + toStop) & DROP_OFF_FLAG) == 0 ? Cause.DROP_OFF_NOT_ALLOWED : null;
+        return (getStopFlags(toStop) & DROP_OFF_FLAG) == 0 ? Cause.DROP_OFF_NOT_ALLOWED : null;
     }
 
     public void writeDefinition(ByteWriter target) {
@@ -383,6 +424,14 @@ public final class DepartureHeader {
 
     private int getDefinitionBlock() {
         return departure.image.getInt(departure.root + DEFINITION_BLOCK_OFFSET);
+    }
+
+    private int getStopFlags(int stopIndex) {
+        return departure.image.getByte(locateStop(stopIndex));
+    }
+
+    private int locateStop(int stopIndex) {
+        return locateCoach(departure.root, getCoachCount()) + stopIndex;
     }
 
     private int getCoach(int coachIndex) {

@@ -68,9 +68,10 @@ public final class EventEmitter {
     }
 
     /** Emits that a share's lines are {@code after} under the departure's new definition. */
-    public void emitRemapping(BookingDraft before, int oldHash, BookingDraft after, StoredDeparture departure) {
+    public void emitRemapping(
+            EventType type, BookingDraft before, int oldHash, BookingDraft after, StoredDeparture departure) {
         if (isEnabled) {
-            beginBooking(EventType.BOOKING_REMAPPED, false, after);
+            beginBooking(type, false, after);
             addLines(BEFORE_FLAG, before, departure.key, oldHash);
             addLines(AFTER_FLAG, after, departure.key, departure.getHeader().getDefinitionHash());
             getContext().emitEvent(event);
@@ -88,6 +89,7 @@ public final class EventEmitter {
                 .writeInt(departure.getHeader().getDefinitionHash())
                 .writeEnum(type == EventType.DEPARTURE_RETIRED ? DepartureState.Status.RETIRED : state.status());
         Varints.write(event, state.delayMinutes());
+        state.cancellation().write(event);
         Arrays.stream(seats).forEach(event::writeShort);
         getContext().emitEvent(event);
     }

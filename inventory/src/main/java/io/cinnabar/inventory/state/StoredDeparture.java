@@ -5,6 +5,7 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.DefinitionKey;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
@@ -155,7 +156,8 @@ public final class StoredDeparture {
     /** Removes the departure, but for its history and the record that an operator retired it. */
     public void retire(ExecutionContext context) {
         long discardTime = header.getArrivalTime() + Limits.RETIRED_DEPARTURE_RETENTION_MILLIS;
-        DepartureState state = header.decodeState().withStatus(Status.RETIRED).withDelay(0);
+        DepartureState state =
+                header.decodeState().withStatus(Status.RETIRED).withDelay(0).withCancellation(Cancellation.NONE);
         ByteWriter content = header.encodeWithState(state);
         clear(context);
         if (rules.hasDepartureStates() && logTime < discardTime) {

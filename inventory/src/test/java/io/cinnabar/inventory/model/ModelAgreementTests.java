@@ -178,7 +178,7 @@ class ModelAgreementTests {
                 assertThat(model.recordTag(tagged.departure().definition().id(), tagged.tag()))
                         .as("seed=%d", seed)
                         .isTrue();
-                result = new Result.Accepted<>(new TaggedDeparture(0, tagged.departure()));
+                result = new Result.Accepted<>(new TaggedDeparture(0, tagged.blockedSeats(), tagged.departure()));
             }
             return new Reply(code, result);
         }

@@ -100,6 +100,11 @@ final class ModelBooking {
                 expiryTime,
                 bookedLines,
                 includeDetails ? details : new byte[0],
-                sale);
+                sale,
+                bookedLines.stream()
+                        .filter(line ->
+                                lines.get(line.lineNumber()).departure().isDisrupted(line.fromStop(), line.toStop()))
+                        .map(BookedLine::lineNumber)
+                        .toList());
     }
 }

@@ -5,7 +5,10 @@ import static io.cinnabar.inventory.model.RejectedException.rejectIf;
 import io.cinnabar.inventory.model.ModelBooking.Line;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Cancellation;
+import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Origin;
@@ -13,6 +16,7 @@ import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatAssignment;
 import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
@@ -44,6 +48,8 @@ final class ModelDeparture {
     int importedHash;
     boolean isRemovedFromTimetable;
     int delayMinutes;
+    boolean isCancelled;
+    Set<Integer> cancelledStops = new HashSet<>();
 
     ModelDeparture(DepartureDefinition definition) {
         this.definition = definition;
@@ -58,7 +64,7 @@ final class ModelDeparture {
     }
 
     boolean isSalesOpen(long now) {
-        return status == Status.OPEN && !isPastCloseTime(now);
+        return status == Status.OPEN && !isCancelled && !isPastCloseTime(now);
     }
 
     boolean isPastCloseTime(long now) {
@@ -122,7 +128,37 @@ final class ModelDeparture {
                 importSource,
                 importedHash,
                 isRemovedFromTimetable,
-                delayMinutes);
+                delayMinutes,
+                getCancellation());
+    }
+
+    Cancellation getCancellation() {
+        return new Cancellation(isCancelled, List.copyOf(cancelledStops));
+    }
+
+    Change setCancelled(Command.SetCancelled command) {
+        checkDefinitionHash(command.definitionHash());
+        List<Integer> stops = command.scope().stopIndexes();
+        rejectIf(stops.stream().anyMatch(stop -> stop >= definition.stops().size()), Cause.STOP_NOT_FOUND);
+        boolean isChanged = command.cancelled() ? cancelledStops.addAll(stops) : cancelledStops.removeAll(stops);
+        if (command.scope().isWhole() && isCancelled != command.cancelled()) {
+            isCancelled = command.cancelled();
+            isChanged = true;
+        }
+        return isChanged ? Change.UPDATED : Change.UNCHANGED;
+    }
+
+    boolean isDisrupted(int fromStop, int toStop) {
+        return isCancelled
+                || (toStop < definition.stops().size()
+                        && (cancelledStops.contains(fromStop) || cancelledStops.contains(toStop)));
+    }
+
+    /** Rejects a journey that cannot be made, whether or not an operator has closed sales. */
+    void checkRunning(int fromStop, int toStop, long now) {
+        rejectIf(isCancelled, Cause.DEPARTURE_CANCELLED);
+        rejectIf(isDisrupted(fromStop, toStop), Cause.STOP_CANCELLED);
+        rejectIf(hasLeft(fromStop, now) || (isRemovedFromTimetable && status != Status.OPEN), Cause.SALES_CLOSED);
     }
 
     void checkDefinitionHash(int hash) {
@@ -189,9 +225,10 @@ final class ModelDeparture {
                 .count();
     }
 
-    List<Seat> chooseSeats(LineRequest request, long now) {
+    List<Seat> chooseSeats(LineRequest request, boolean isByOperator, long now) {
         checkDefinitionHash(request.definitionHash());
-        rejectIf(!isSalesOpen(now) || hasLeft(request.fromStop(), now), Cause.SALES_CLOSED);
+        checkRunning(request.fromStop(), request.toStop(), now);
+        rejectIf(!isSalesOpen(now) && !isByOperator, Cause.SALES_CLOSED);
         checkRange(request.fromStop(), request.toStop());
         if (request instanceof LineRequest.NamedSeats named) {
             checkSeatsExist(named.seats());
@@ -218,7 +255,9 @@ final class ModelDeparture {
     }
 
     /** {@code newStopIndexes} is null if stops are matched by code. */
-    void replaceDefinition(DepartureDefinition replacement, List<Integer> newStopIndexes, long now) {
+    void replaceDefinition(
+            DepartureDefinition replacement, List<Integer> newStopIndexes, List<SeatAssignment> assignments, long now) {
+        Map<Line, List<Seat>> assignedSeats = mapAssignments(assignments, now);
         int[] candidates = IntStream.range(0, definition.stops().size())
                 .map(index -> findCandidate(index, replacement))
                 .toArray();
@@ -235,14 +274,22 @@ final class ModelDeparture {
                 rejectIf(toStop < 0 || !replacement.stops().get(toStop).dropOffAllowed(), Cause.BOOKED_SEAT_AFFECTED);
                 usedStops.put(line.fromStop(), fromStop);
                 usedStops.put(line.toStop(), toStop);
-                List<Seat> seats = line.seats().stream()
-                        .map(seat -> matchBookedSeat(seat, replacement))
-                        .toList();
+                List<Seat> seats = assignedSeats.containsKey(line)
+                        ? assignedSeats.get(line)
+                        : line.seats().stream()
+                                .map(seat -> matchBookedSeat(seat, replacement))
+                                .toList();
                 movedLines.put(line, new Line(this, fromStop, toStop, seats));
             }
         }
         List<Integer> newStops = List.copyOf(usedStops.values());
         rejectIf(!newStops.equals(newStops.stream().distinct().sorted().toList()), Cause.BOOKED_SEAT_AFFECTED);
+        Set<List<?>> occupied = new HashSet<>();
+        for (Line line : movedLines.values()) {
+            line.seats()
+                    .forEach(seat -> IntStream.range(line.fromStop(), line.toStop())
+                            .forEach(leg -> rejectIf(!occupied.add(List.of(seat, leg)), Cause.SEAT_UNAVAILABLE)));
+        }
         if (newStopIndexes != null) {
             for (Seat seat : blockedSeats) {
                 rejectIf(matchSeat(seat, replacement) == null, Cause.DEPARTURE_CHANGED);
@@ -255,7 +302,32 @@ final class ModelDeparture {
                 .map(seat -> matchSeat(seat, replacement))
                 .filter(Objects::nonNull)
                 .collect(Collectors.toCollection(HashSet::new));
+        cancelledStops = cancelledStops.stream()
+                .flatMap(stop -> mapStop.applyAsInt(stop) >= 0
+                        ? Stream.of(mapStop.applyAsInt(stop))
+                        : listStopIndexes(
+                                replacement, definition.stops().get(stop).code())
+                                .stream())
+                .collect(Collectors.toCollection(HashSet::new));
         definition = replacement;
+    }
+
+    private Map<Line, List<Seat>> mapAssignments(List<SeatAssignment> assignments, long now) {
+        Map<Line, List<Seat>> assignedSeats = new HashMap<>();
+        for (SeatAssignment assignment : assignments) {
+            ModelBooking booking = bookings.get(assignment.id());
+            rejectIf(
+                    booking == null || !booking.isLive(now) || booking.version != assignment.expectedVersion(),
+                    Cause.DEPARTURE_CHANGED);
+            Line line = booking.lines.get(assignment.lineNumber());
+            rejectIf(
+                    line == null
+                            || line.departure() != this
+                            || line.seats().size() != assignment.seats().size()
+                            || assignedSeats.put(line, assignment.seats()) != null,
+                    Cause.DEPARTURE_CHANGED);
+        }
+        return assignedSeats;
     }
 
     private List<Line> listLines(ModelBooking booking) {

@@ -9,6 +9,7 @@ import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
@@ -32,6 +33,7 @@ import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatAssignment;
 import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.TaggedDeparture;
 import java.nio.ByteBuffer;
@@ -156,6 +158,7 @@ final class ModelInventory {
                 departure.definition,
                 departure.status,
                 departure.delayMinutes,
+                departure.getCancellation(),
                 Set.copyOf(departure.blockedSeats),
                 departure.isSalesOpen(now));
     }
@@ -204,13 +207,19 @@ final class ModelInventory {
             when findBooking(erase.reference()) == null && history.hasEndedWithin(erase.reference()) ->
                 new Receipt(erase.reference(), BookingStatus.CANCELLED, 0, 0, List.of());
             case Command.BookingUpdate update -> updateBooking(update);
-            case Command.LoadDeparture load -> loadDeparture(load.definition(), null);
+            case Command.LoadDeparture load -> loadDeparture(load.definition(), null, List.of());
             case Command.SetSalesOpen setting -> setSalesOpen(getDeparture(setting.departure()), setting.open());
             case Command.SetSeatsBlocked block -> setSeatsBlocked(getDeparture(block.departure()), block);
             case Command.ImportDeparture _,
                     Command.ReplaceDeparture _,
                     Command.SuspendDeparture _,
                     Command.WithdrawDeparture _ -> applyUnrecorded((Command.DepartureCommand) command);
+            case Command.SetCancelled setting ->
+                getDeparture(setting.departure()).setCancelled(setting);
+            case Command.ReseatDeparture reseating -> {
+                getDeparture(reseating.departure());
+                yield loadDeparture(reseating.definition(), null, reseating.assignments());
+            }
             case Command.SetDelay delay -> setDelay(getDeparture(delay.departure()), delay.delayMinutes());
             case Command.RetireDeparture retire ->
                 retireDeparture(getDeparture(retire.departure()), retire.confirmedBookingCount());
@@ -231,7 +240,13 @@ final class ModelInventory {
             case Query.GetManifest get -> readManifest(get);
             case Query.GetSummaries get -> listSummaries(get.departures());
             case Query.ListDepartures list -> listDepartures(list);
-            case Query.GetTaggedDeparture get -> new TaggedDeparture(0, readDeparture(getDeparture(get.departure())));
+            case Query.GetTaggedDeparture get ->
+                new TaggedDeparture(
+                        0,
+                        getDeparture(get.departure()).listSeats().stream()
+                                .filter(getDeparture(get.departure()).blockedSeats::contains)
+                                .toList(),
+                        readDeparture(getDeparture(get.departure())));
             case Query.GetDeparture get -> readDeparture(getDeparture(get.departure()));
         });
     }
@@ -241,7 +256,7 @@ final class ModelInventory {
         initializer.accept(booking);
         checkDuplicates(booking, command);
         history.checkUnused(booking.id, collectDeclaredMasks(command).keySet());
-        return completeCommand(booking, replaceLines(booking, Command.ALL_LINES, command.lines()));
+        return completeCommand(booking, replaceLines(booking, Command.ALL_LINES, command));
     }
 
     private Receipt updateBooking(Command.BookingUpdate update) {
@@ -263,21 +278,22 @@ final class ModelInventory {
         rejectIf(needsHold && booking.status != BookingStatus.HELD, Cause.ALREADY_PURCHASED);
         rejectIf(!needsHold && booking.status == BookingStatus.HELD, Cause.NOT_PURCHASED);
         boolean hasRetiredDeparture = booking.computeCoachMasks().size() < booking.coachMasks.size();
-        boolean hasUnsellableLine = booking.lines.values().stream()
-                .anyMatch(line -> line.departure().hasLeft(line.fromStop(), now)
-                        || (line.departure().isRemovedFromTimetable && line.departure().status != Status.OPEN));
 
         Set<Long> oldKeys = booking.computeCoachMasks().keySet();
         List<BookedLine> addedLines = List.of();
         switch (update) {
             case Command.Purchase purchase -> {
                 rejectIf(hasRetiredDeparture, Cause.DEPARTURE_NOT_FOUND);
-                rejectIf(hasUnsellableLine, Cause.SALES_CLOSED);
+                booking.lines
+                        .values()
+                        .forEach(line -> line.departure().checkRunning(line.fromStop(), line.toStop(), now));
                 booking.purchase(purchase.details(), now);
             }
             case Command.Extend extend -> {
                 rejectIf(hasRetiredDeparture, Cause.DEPARTURE_NOT_FOUND);
-                rejectIf(hasUnsellableLine, Cause.SALES_CLOSED);
+                booking.lines
+                        .values()
+                        .forEach(line -> line.departure().checkRunning(line.fromStop(), line.toStop(), now));
                 if (now + extend.holdMillis() > booking.expiryTime) {
                     booking.setExpiry(now, extend.holdMillis());
                 }
@@ -285,12 +301,10 @@ final class ModelInventory {
             case Command.Release _ -> booking.lines.clear();
             case Command.Cancel cancel -> booking.lines.keySet().removeAll(selectLines(booking, cancel.lineNumbers()));
             case Command.Exchange exchange -> {
-                Set<Integer> removedLines = selectLines(booking, exchange.lineNumbers());
-                checkDuplicates(booking, exchange);
-                checkSize(booking, removedLines, exchange.lines());
-                addedLines = replaceLines(booking, removedLines, exchange.lines());
+                addedLines = exchangeLines(booking, exchange.lineNumbers(), exchange);
                 booking.details = Objects.requireNonNullElse(exchange.details(), booking.details);
             }
+            case Command.Reaccommodate move -> addedLines = exchangeLines(booking, move.lineNumbers(), move);
             case Command.EraseDetails _ -> booking.details = new byte[0];
         }
         if (booking.lines.isEmpty()) {
@@ -345,7 +359,7 @@ final class ModelInventory {
                     .map(departure -> departure.bookings.get(booking.id))
                     .orElse(booking);
             rejectIf(
-                    other != booking && !other.isLive(now) && !(command instanceof Command.Exchange),
+                    other != booking && !other.isLive(now) && !(command instanceof Command.BookingUpdate),
                     Cause.BOOKING_ENDED);
             rejectIf(
                     other != booking,
@@ -377,15 +391,27 @@ final class ModelInventory {
                 Cause.BOOKING_TOO_LARGE);
     }
 
-    private List<BookedLine> replaceLines(ModelBooking booking, Set<Integer> removedLines, List<LineRequest> requests) {
+    private List<BookedLine> exchangeLines(
+            ModelBooking booking, Set<Integer> lineNumbers, Command.BookingUpdate command) {
+        Set<Integer> removedLines = selectLines(booking, lineNumbers);
+        checkDuplicates(booking, command);
+        checkSize(booking, removedLines, command.lines());
+        return replaceLines(booking, removedLines, command);
+    }
+
+    private List<BookedLine> replaceLines(
+            ModelBooking booking, Set<Integer> removedLines, Command.BookingCommand command) {
         Map<Integer, Line> originalLines = Map.copyOf(booking.lines);
         booking.lines.keySet().removeAll(removedLines);
         List<BookedLine> addedLines = new ArrayList<>();
         try {
-            for (LineRequest request : requests) {
+            for (LineRequest request : command.lines()) {
                 ModelDeparture departure = getDeparture(request.departure());
-                Line line =
-                        new Line(departure, request.fromStop(), request.toStop(), departure.chooseSeats(request, now));
+                Line line = new Line(
+                        departure,
+                        request.fromStop(),
+                        request.toStop(),
+                        departure.chooseSeats(request, command instanceof Command.Reaccommodate, now));
                 int lineNumber = IntStream.range(0, 32)
                         .filter(number -> !booking.lines.containsKey(number))
                         .findFirst()
@@ -431,10 +457,13 @@ final class ModelInventory {
     }
 
     private static DepartureState getListedState(ModelDeparture departure) {
-        return departure.status == Status.RETIRED ? departure.getState().withDelay(0) : departure.getState();
+        return departure.status == Status.RETIRED
+                ? departure.getState().withDelay(0).withCancellation(Cancellation.NONE)
+                : departure.getState();
     }
 
-    private Change loadDeparture(DepartureDefinition definition, List<Integer> newStopIndexes) {
+    private Change loadDeparture(
+            DepartureDefinition definition, List<Integer> newStopIndexes, List<SeatAssignment> assignments) {
         ModelDeparture departure = findDeparture(definition.id()).orElse(null);
         if (departure != null && departure.definition.equals(definition)) {
             return Change.UNCHANGED;
@@ -455,7 +484,7 @@ final class ModelInventory {
             }
             departures.put(loaded.getKey(), loaded);
         } else {
-            departure.replaceDefinition(definition, newStopIndexes, now);
+            departure.replaceDefinition(definition, newStopIndexes, assignments, now);
             loaded = departure;
         }
         loaded.origin = loaded.importedHash == definition.computeHash() ? Origin.IMPORT : Origin.OPERATOR;
@@ -497,7 +526,7 @@ final class ModelInventory {
         rejectIf(
                 !findState(command.departure()).equals(Optional.ofNullable(command.expectedState())),
                 Cause.DEPARTURE_CHANGED);
-        Change change = loadDeparture(command.definition(), newStopIndexes);
+        Change change = loadDeparture(command.definition(), newStopIndexes, List.of());
         ModelDeparture departure = getDeparture(command.departure());
         departure.importSource = command.source();
         if (keepsStatus && change != Change.CREATED) {
@@ -518,6 +547,7 @@ final class ModelInventory {
     }
 
     private Change setSalesOpen(ModelDeparture departure, boolean isOpen) {
+        rejectIf(isOpen && departure.isCancelled, Cause.DEPARTURE_CANCELLED);
         rejectIf(isOpen && departure.isPastCloseTime(now), Cause.SALES_CLOSED);
         return setStatus(departure, isOpen ? Status.OPEN : Status.CLOSED);
     }
@@ -584,7 +614,9 @@ final class ModelInventory {
                 .toList();
         return new Availability(
                 departure.definition.computeHash(),
-                departure.isSalesOpen(now) && !departure.hasLeft(range.fromStop(), now),
+                departure.isSalesOpen(now)
+                        && !departure.hasLeft(range.fromStop(), now)
+                        && !departure.isDisrupted(range.fromStop(), range.toStop()),
                 freeSeatCounts);
     }
 

@@ -2,6 +2,7 @@ package io.cinnabar.inventory.model;
 
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -16,6 +17,7 @@ import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatAssignment;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -94,7 +96,8 @@ final class OperationGenerator {
         Optional<ModelBooking> booking = chooseBooking();
         BookingReference reference = createReference(booking);
         int version = isChosen(50) ? 0 : booking.map(value -> value.version).orElse(1) + (isChosen(10) ? 1 : 0);
-        return switch (random.nextInt(14)) {
+        return switch (random.nextInt(15)) {
+            case 14 -> new Command.Reaccommodate(reference, version, createLineNumbers(), createLines());
             case 0, 1, 2 -> new Command.Hold(createBookingId(), createLines(), createHoldMillis());
             case 3, 4 -> new Command.Buy(createBookingId(), createLines(), createDetails());
             case 5, 6 -> new Command.Purchase(reference, version, createDetails());
@@ -173,7 +176,14 @@ final class OperationGenerator {
 
     private Command.DepartureCommand createDepartureCommand(DepartureId departure) {
         DepartureDefinition definition = getDefinition(departure);
-        return switch (random.nextInt(15)) {
+        return switch (random.nextInt(19)) {
+            case 15, 16 ->
+                new Command.SetCancelled(
+                        departure,
+                        new Cancellation(isChosen(50), createList(random.nextInt(3), () -> random.nextInt(5))),
+                        isChosen(30),
+                        createHash(definition));
+            case 17, 18 -> createReseating(mutateDefinition(definition));
             case 0, 1 -> new Command.SetSalesOpen(departure, isChosen(70));
             case 2 ->
                 new Command.SetSeatsBlocked(
@@ -204,6 +214,25 @@ final class OperationGenerator {
                         isChosen(70));
             default -> new Command.LoadDeparture(isChosen(10) ? definition : mutateDefinition(definition));
         };
+    }
+
+    private Command.DepartureCommand createReseating(DepartureDefinition definition) {
+        List<Seat> seats = new ModelDeparture(definition).listSeats();
+        List<SeatAssignment> assignments = new ArrayList<>();
+        model.findDeparture(definition.id())
+                .ifPresent(departure -> departure
+                        .listLiveBookings(now)
+                        .forEach(booking -> booking.lines.forEach((lineNumber, line) -> {
+                            if (isChosen(line.departure() == departure ? 40 : 1)) {
+                                assignments.add(new SeatAssignment(
+                                        booking.id,
+                                        booking.version + (isChosen(2) ? 1 : 0),
+                                        lineNumber,
+                                        createList(
+                                                isChosen(2) ? 1 : line.seats().size(), () -> chooseOne(seats))));
+                            }
+                        })));
+        return new Command.ReseatDeparture(definition, assignments);
     }
 
     private Command.DepartureCommand createReplacement(DepartureDefinition definition) {

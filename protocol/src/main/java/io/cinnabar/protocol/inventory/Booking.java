@@ -4,6 +4,7 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Varints;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiryTime the log time in milliseconds at which a hold expires; 0 if purchased
  * @param lines in order of line number
  * @param details empty for a hold, and after erasure
+ * @param disruptedLineNumbers the lines whose departure, or whose first or last stop, is cancelled, in ascending order
  */
 public record Booking(
         BookingReference reference,
@@ -23,12 +25,13 @@ public record Booking(
         long expiryTime,
         List<BookedLine> lines,
         byte[] details,
-        Sale sale) {
+        Sale sale,
+        List<Integer> disruptedLineNumbers) {
     static Booking readWithSale(ByteReader reader) {
         return read(reader).addSale(reader);
     }
 
-    /** Reads all but the sale, which a replica writes after everything that release 0.2 reads. */
+    /** Reads all but the sale and the disrupted lines, which a replica writes after everything that release 0.2 reads. */
     static Booking read(ByteReader reader) {
         BookingReference reference = BookingReference.read(reader);
         BookingStatus status = BookingStatus.read(reader);
@@ -48,13 +51,26 @@ public record Booking(
         }
         lines.sort(Comparator.comparingInt(BookedLine::lineNumber));
         return new Booking(
-                reference, status, version, expiryTime, List.copyOf(lines), reader.readSizedBytes(), Sale.UNKNOWN);
+                reference,
+                status,
+                version,
+                expiryTime,
+                List.copyOf(lines),
+                reader.readSizedBytes(),
+                Sale.UNKNOWN,
+                List.of());
     }
 
     Booking addSale(ByteReader reader) {
-        return reader.getRemaining() == 0
-                ? this
-                : new Booking(reference, status, version, expiryTime, lines, details, Sale.read(reader));
+        if (reader.getRemaining() == 0) {
+            return this;
+        }
+        Sale storedSale = Sale.read(reader);
+        long lineMask = Varints.read(reader);
+        List<Integer> disrupted = lineMask == 0
+                ? List.of()
+                : BitSet.valueOf(new long[] {lineMask}).stream().boxed().toList();
+        return new Booking(reference, status, version, expiryTime, lines, details, storedSale, disrupted);
     }
 
     @Override
@@ -65,6 +81,7 @@ public record Booking(
                 && version == booking.version
                 && expiryTime == booking.expiryTime
                 && sale.equals(booking.sale)
+                && disruptedLineNumbers.equals(booking.disruptedLineNumbers)
                 && lines.equals(booking.lines)
                 && Arrays.equals(details, booking.details);
     }
@@ -77,7 +94,7 @@ public record Booking(
     /** Omits the details, which are personal data. */
     @Override
     public String toString() {
-        return "Booking[reference=%s, status=%s, version=%d, expiryTime=%d, sale=%s, lines=%s, details=%d bytes]"
-                .formatted(reference, status, version, expiryTime, sale, lines, details.length);
+        return "Booking[reference=%s, status=%s, version=%d, expiryTime=%d, sale=%s, lines=%s, disruptedLineNumbers=%s, details=%d bytes]"
+                .formatted(reference, status, version, expiryTime, sale, lines, disruptedLineNumbers, details.length);
     }
 }

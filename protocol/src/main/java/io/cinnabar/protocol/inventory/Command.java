@@ -293,8 +293,7 @@ public sealed interface Command<T> extends Operation<Result<T>> {
 
         @Override
         public void writeFields(ByteWriter writer, DeclaredKeys keys) {
-            RequestCodec.writeLineMask(RequestCodec.writeBookingFields(writer, this), lineNumbers);
-            RequestCodec.writeLines(writer.writeByte(reference.keys().size()), lines, keys);
+            RequestCodec.writeLineChange(writer, this, lineNumbers, keys);
             writer.writeBoolean(details != null);
             if (details != null) {
                 writer.writeBytes(details);
@@ -305,6 +304,35 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @SuppressWarnings("NullAway") // javac drops the annotation of an array parameter from a compact constructor.
         public Exchange withReference(BookingReference newReference) {
             return new Exchange(newReference, expectedVersion, lineNumbers, lines, details);
+        }
+    }
+
+    /**
+     * Is an {@link Exchange} by an operator, which keeps the details and also gets seats while sales are closed. It needs the
+     * admin role.
+     */
+    record Reaccommodate(
+            BookingReference reference, int expectedVersion, Set<Integer> lineNumbers, List<LineRequest> lines)
+            implements BookingUpdate {
+        public Reaccommodate {
+            checkVersion(expectedVersion);
+            lineNumbers = copyLineNumbers(lineNumbers);
+            lines = copyLines(lines);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.REACCOMMODATE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            RequestCodec.writeLineChange(writer, this, lineNumbers, keys);
+        }
+
+        @Override
+        public Reaccommodate withReference(BookingReference newReference) {
+            return new Reaccommodate(newReference, expectedVersion, lineNumbers, lines);
         }
     }
 
@@ -604,6 +632,48 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public void writeFields(ByteWriter writer, DeclaredKeys keys) {
             Varints.write(writer, delayMinutes);
+        }
+    }
+
+    /** Adds {@code scope} to what is cancelled of a departure, or removes it. No other command undoes a cancellation. */
+    record SetCancelled(DepartureId departure, Cancellation scope, boolean cancelled, int definitionHash)
+            implements DepartureCommand {
+        public SetCancelled(DepartureId departure, boolean cancelled) {
+            this(departure, Cancellation.WHOLE, cancelled, DepartureDefinition.ANY_HASH);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.SET_CANCELLED;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            scope.write(writer.writeInt(definitionHash).writeBoolean(cancelled));
+        }
+    }
+
+    /** Is {@link LoadDeparture} for an existing departure, and atomically gives some lines other seats. */
+    record ReseatDeparture(DepartureDefinition definition, List<SeatAssignment> assignments)
+            implements DepartureCommand {
+        public ReseatDeparture {
+            Limits.checkRange("seat assignment count", assignments.size(), 0, Limits.MAX_SEAT_ASSIGNMENTS);
+            assignments = List.copyOf(assignments);
+        }
+
+        @Override
+        public DepartureId departure() {
+            return definition.id();
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.RESEAT_DEPARTURE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            writer.writeList(assignments, SeatAssignment::write).writeBytes(DefinitionCodec.encode(definition));
         }
     }
 

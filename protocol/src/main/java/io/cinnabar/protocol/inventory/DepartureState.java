@@ -23,7 +23,8 @@ public record DepartureState(
         String importSource,
         int importedHash,
         boolean removedFromTimetable,
-        int delayMinutes) {
+        int delayMinutes,
+        Cancellation cancellation) {
 
     /** Stored by ordinal. */
     public enum Status {
@@ -45,6 +46,8 @@ public record DepartureState(
         IMPORT
     }
 
+    private static final int REMOVED_FLAG = 1;
+    private static final int CANCELLATION_FLAG = 2;
     private static final Status[] STATUSES = Status.values();
     private static final Origin[] ORIGINS = Origin.values();
 
@@ -55,34 +58,76 @@ public record DepartureState(
 
     /** Creates the state of a departure with no recorded history. */
     public DepartureState(Status status, int definitionHash) {
-        this(status, definitionHash, Origin.UNKNOWN, "", DepartureDefinition.ANY_HASH, false, 0);
+        this(status, definitionHash, Origin.UNKNOWN, "", DepartureDefinition.ANY_HASH, false, 0, Cancellation.NONE);
     }
 
     public DepartureState withStatus(Status newStatus) {
         return new DepartureState(
-                newStatus, definitionHash, origin, importSource, importedHash, removedFromTimetable, delayMinutes);
+                newStatus,
+                definitionHash,
+                origin,
+                importSource,
+                importedHash,
+                removedFromTimetable,
+                delayMinutes,
+                cancellation);
     }
 
     public DepartureState withDelay(int minutes) {
         return new DepartureState(
-                status, definitionHash, origin, importSource, importedHash, removedFromTimetable, minutes);
+                status,
+                definitionHash,
+                origin,
+                importSource,
+                importedHash,
+                removedFromTimetable,
+                minutes,
+                cancellation);
+    }
+
+    public DepartureState withCancellation(Cancellation newCancellation) {
+        return new DepartureState(
+                status,
+                definitionHash,
+                origin,
+                importSource,
+                importedHash,
+                removedFromTimetable,
+                delayMinutes,
+                newCancellation);
     }
 
     public void write(ByteWriter writer) {
         writer.writeEnum(status).writeInt(definitionHash).writeEnum(origin);
         DefinitionCodec.writeText(writer, importSource);
-        Varints.write(writer.writeInt(importedHash).writeBoolean(removedFromTimetable), delayMinutes);
+        int flags = (removedFromTimetable ? REMOVED_FLAG : 0) | (cancellation.isEmpty() ? 0 : CANCELLATION_FLAG);
+        Varints.write(writer.writeInt(importedHash).writeByte(flags), delayMinutes);
+        if (!cancellation.isEmpty()) {
+            cancellation.write(writer);
+        }
     }
 
     public static DepartureState read(ByteReader reader) {
+        Status status = reader.readEnum(STATUSES);
+        int definitionHash = reader.readInt();
+        Origin origin = reader.readEnum(ORIGINS);
+        String importSource = readImportSource(reader);
+        int importedHash = reader.readInt();
+        int flags = Varints.readInRange(reader, "flags", 0, REMOVED_FLAG | CANCELLATION_FLAG);
+        int delayMinutes = Varints.readInRange(reader, "delayMinutes", 0, Limits.MAX_DELAY_MINUTES);
+        Cancellation cancellation = (flags & CANCELLATION_FLAG) == 0 ? Cancellation.NONE : Cancellation.read(reader);
+        if ((flags & CANCELLATION_FLAG) != 0 && cancellation.isEmpty()) {
+            throw new MalformedMessageException("flags=%d has an empty cancellation".formatted(flags));
+        }
         return new DepartureState(
-                reader.readEnum(STATUSES),
-                reader.readInt(),
-                reader.readEnum(ORIGINS),
-                readImportSource(reader),
-                reader.readInt(),
-                reader.readBoolean(),
-                Varints.readInRange(reader, "delayMinutes", 0, Limits.MAX_DELAY_MINUTES));
+                status,
+                definitionHash,
+                origin,
+                importSource,
+                importedHash,
+                (flags & REMOVED_FLAG) != 0,
+                delayMinutes,
+                cancellation);
     }
 
     /** Reads an import source. Invalid UTF-8 grows when decoded, so the limit is checked afterwards. */

@@ -33,6 +33,7 @@ final class EventDecoder {
                 new DefinitionKey(reader.readLong(), reader.readInt()),
                 reader.readEnum(STATUSES),
                 (int) Varints.read(reader),
+                Cancellation.read(reader),
                 Seat.readAll(reader, reader.getRemaining() / Short.BYTES));
     }
 

@@ -23,7 +23,14 @@ public enum EventType {
     DEPARTURE_DELAYED,
     DEPARTURE_SEATS_BLOCKED,
     DEPARTURE_SEATS_UNBLOCKED,
-    DEPARTURE_RETIRED;
+    DEPARTURE_RETIRED,
+    /** The whole departure or some stops. */
+    DEPARTURE_CANCELLED,
+    DEPARTURE_REINSTATED,
+    /** An operator has moved lines to another departure or other seats. */
+    BOOKING_REACCOMMODATED,
+    /** A swap of one departure's coaches gives the lines other seats. */
+    BOOKING_RESEATED;
 
     private final boolean isAboutBooking = name().startsWith("BOOKING_");
 
@@ -33,6 +40,9 @@ public enum EventType {
 
     /** Returns whether the event has only a booking's lines on one departure. Its version then stays the same. */
     public boolean isPerDeparture() {
-        return this == BOOKING_EXPIRED || this == BOOKING_RETIRED || this == BOOKING_REMAPPED;
+        return this == BOOKING_EXPIRED
+                || this == BOOKING_RETIRED
+                || this == BOOKING_REMAPPED
+                || this == BOOKING_RESEATED;
     }
 }

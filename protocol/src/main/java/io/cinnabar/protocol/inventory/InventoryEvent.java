@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  *            unless the caller is the seller: u8 length, the seller
  *            to the end, per line: u8 line number and flags, [i64 segment key, i32 definition hash],
  *                                  u8 fromStop, u8 toStop, u8 seat count, u16 seats
- * departure  i64 segment key, i32 definition hash, u8 status, varint delay, and to the end u16 seats
+ * departure  i64 segment key, i32 definition hash, u8 status, varint delay, {@link Cancellation}, and to the end u16 seats
  * </pre>
  */
 public sealed interface InventoryEvent {
@@ -117,6 +117,7 @@ public sealed interface InventoryEvent {
             DefinitionKey definition,
             DepartureState.Status status,
             int delayMinutes,
+            Cancellation cancellation,
             List<Seat> seats)
             implements InventoryEvent {
         @Override

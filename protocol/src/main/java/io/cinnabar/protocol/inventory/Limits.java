@@ -59,6 +59,9 @@ public final class Limits {
     /** How long a departure remembers where a booking has moved to. */
     public static final long FORWARD_RETENTION_MILLIS = Duration.ofDays(5 * 366).toMillis();
 
+    /** The lines that one command gives other seats. */
+    public static final int MAX_SEAT_ASSIGNMENTS = 8192;
+
     public static final int MAX_AVAILABILITY_RANGES = 64;
     public static final int MAX_MANIFEST_PAGE_BOOKINGS = MAX_SEATS_PER_DEPARTURE;
 

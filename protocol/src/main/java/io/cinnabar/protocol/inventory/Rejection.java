@@ -54,7 +54,9 @@ public record Rejection(
         BOOKING_MOVED("the booking with this id has moved to other departures"),
         CONCURRENT_IMPORT("another import has changed departures since this one compared them"),
         PRECONDITION_FAILED("the departure has changed since it was read, or does not satisfy the precondition"),
-        SALES_OPEN_MISMATCH("sales_open differs from the departure's; a definition does not open or close sales");
+        SALES_OPEN_MISMATCH("sales_open differs from the departure's; a definition does not open or close sales"),
+        DEPARTURE_CANCELLED("the departure is cancelled"),
+        STOP_CANCELLED("the train's call at the first or last stop of the range is cancelled");
 
         private final String description;
 

@@ -15,6 +15,12 @@ final class RequestCodec {
         return writer;
     }
 
+    static void writeLineChange(
+            ByteWriter writer, Command.BookingUpdate update, Set<Integer> lineNumbers, DeclaredKeys keys) {
+        writeLineMask(writeBookingFields(writer, update), lineNumbers);
+        writeLines(writer.writeByte(update.reference().keys().size()), update.lines(), keys);
+    }
+
     static void writeImportConditions(
             ByteWriter writer, String source, DepartureState expectedState, boolean requiresEmpty) {
         DefinitionCodec.writeText(writer, source);

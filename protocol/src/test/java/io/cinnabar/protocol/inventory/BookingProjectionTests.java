@@ -16,7 +16,7 @@ class BookingProjectionTests {
                     new BookingId(1, departureCount), List.of(new BookingReference.Key(departure.getSegmentKey(), 1)));
             List<BookedLine> lines = List.of(new BookedLine(0, departure, 0, 1, List.of(new Seat(0, 0)), 1));
             projection.addBooking(
-                    new Booking(reference, BookingStatus.PURCHASED, 1, 0, lines, new byte[0], Sale.UNKNOWN));
+                    new Booking(reference, BookingStatus.PURCHASED, 1, 0, lines, new byte[0], Sale.UNKNOWN, List.of()));
 
             assertThat(projection.listAllLiveShares(0)).hasSize(departureCount);
         }

@@ -99,6 +99,7 @@ class InventoryApiTests {
         for (String action : List.of("checkpoint", "digest", "transfer-leadership")) {
             client.post("/v1/admin/" + action, "{}").expectStatus(202);
         }
+        manageDisruption();
         await().until(() ->
                 !client.get("/v1/status").expectStatus(200).get("digests").isEmpty());
         List.of(
@@ -115,6 +116,47 @@ class InventoryApiTests {
                 .containsExactlyInAnyOrderElementsOf(OpenApiDocument.listOperations().stream()
                         .map(operation -> operation.substring(0, operation.lastIndexOf(' ')))
                         .toList());
+    }
+
+    private void manageDisruption() {
+        String source = client.loadDeparture("D1");
+        client.loadDeparture("D2");
+        String booking = client.post("/v1/bookings", "{'lines': [%s]}".formatted(formatLine("D1", "'seat_count': 2")))
+                .getHeader("location");
+        String coaches = "{'coaches': [{'label': 'C', 'travel_class': 'second', 'seat_labels': [%s]}]}";
+        assertThat(client.post(source + "/swap-coaches", coaches.formatted("'7'"))
+                        .expectStatus(200)
+                        .at("/unplaced/0/causes/0")
+                        .asString())
+                .isEqualTo("SOLD_OUT");
+        assertThat(client.post(source + "/swap-coaches", coaches.formatted("'7', '8'"))
+                        .expectStatus(200)
+                        .at("/moved/0/lines_after/0/seats/1/seat")
+                        .asString())
+                .isEqualTo("8");
+
+        client.post(source + "/cancel", "{'stops': []}").expectProblem(400, "invalid-request");
+        client.post(source + "/cancel", "{'stops': ['Basel']}").expectProblem(422, "stop-not-found");
+        client.post(source + "/cancel", "{'stops': ['Bern']}").expectStatus(200);
+        assertThat(client.get(booking).expectStatus(200).get("disrupted_line_numbers"))
+                .hasSize(1);
+        assertThat(client.get("/v1/departures?train=D1")
+                        .expectStatus(200)
+                        .at("/departures/0/cancelled_stop_indexes/0")
+                        .asInt())
+                .isEqualTo(2);
+        String targets = "{'targets': [%s]}";
+        client.post(source + "/move-passengers", targets.formatted(formatLine("D1", "")))
+                .expectProblem(400, "invalid-request");
+        client.post(source + "/move-passengers", targets.formatted(formatLine("D3", "")))
+                .expectProblem(404, "departure-not-found");
+        assertThat(client.post(source + "/move-passengers", targets.formatted(formatLine("D2", "")))
+                        .expectStatus(200)
+                        .get("moved"))
+                .hasSize(1);
+        assertThat(client.get(booking).expectStatus(200).at("/lines/0/train").asString())
+                .isEqualTo("D2");
+        client.post(source + "/reinstate", "{'stops': ['BN']}").expectStatus(200);
     }
 
     private void sellAndChangeBooking(String departure) {

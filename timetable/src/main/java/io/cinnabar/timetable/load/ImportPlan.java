@@ -241,8 +241,9 @@ final class ImportPlan {
         // A later edition may list the lost section as a new train, which would lack the operator's change.
         if (!mapping.keepsEnds()
                 && (loaded.getState().status() == DepartureState.Status.CLOSED
+                        || loaded.hasCancellation()
                         || merge.keptFields().contains(Field.COACHES))) {
-            return "it loses its first or last stop, so its closed sales or coaches would not apply to that section; undo the change, or pass --overwrite-manual";
+            return "it loses its first or last stop, so its closed sales, cancellation or coaches would not apply to that section; undo the change, or pass --overwrite-manual";
         }
         return null;
     }
@@ -257,6 +258,9 @@ final class ImportPlan {
         }
         if (loaded.getState().status() == DepartureState.Status.CLOSED) {
             notes.add("closed by an operator, so its sales stay closed");
+        }
+        if (loaded.hasCancellation()) {
+            notes.add("keeps the cancellation of an operator");
         }
         Train train = match.train();
         String name = loaded.getId().getTrain();

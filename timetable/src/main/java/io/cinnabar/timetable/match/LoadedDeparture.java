@@ -79,8 +79,14 @@ public final class LoadedDeparture {
         return summary.state();
     }
 
+    /** A cancelled departure counts, because reinstating it returns it to sale. */
     public boolean isOnSale() {
-        return summary.salesOpen();
+        return summary.salesOpen()
+                || (getState().cancellation().isWhole() && getState().status() == DepartureState.Status.OPEN);
+    }
+
+    public boolean hasCancellation() {
+        return !getState().cancellation().isEmpty();
     }
 
     public boolean hasBookings() {
@@ -110,7 +116,8 @@ public final class LoadedDeparture {
                 marker.prependTo(getSource()),
                 state.importedHash(),
                 true,
-                state.delayMinutes());
+                state.delayMinutes(),
+                state.cancellation());
     }
 
     /** Returns its date, or all dates of its run if it is protected, and the dates before and after them. */
@@ -182,6 +189,9 @@ public final class LoadedDeparture {
         if (getState().status() == DepartureState.Status.CLOSED) {
             changes.add("closed sales");
         }
+        if (hasCancellation()) {
+            changes.add("a cancellation");
+        }
         if (getState().delayMinutes() > 0) {
             changes.add("a delay");
         }
@@ -203,7 +213,10 @@ public final class LoadedDeparture {
     }
 
     boolean isEditedByOperator() {
-        return hasManualStops() || isRetired() || getState().status() == DepartureState.Status.CLOSED;
+        return hasManualStops()
+                || isRetired()
+                || hasCancellation()
+                || getState().status() == DepartureState.Status.CLOSED;
     }
 
     boolean isInLastEdition() {

@@ -72,6 +72,16 @@ public final class RollingStock {
         return stock;
     }
 
+    /** Throws {@link IllegalArgumentException} for an unknown {@code layoutName}. */
+    public Coach createCoach(String label, String layoutName) {
+        Coach layout = layouts.get(layoutName.toLowerCase(Locale.ROOT));
+        if (layout == null) {
+            throw new IllegalArgumentException(
+                    "layout=%s is unknown; the layouts are %s".formatted(layoutName, layouts.keySet()));
+        }
+        return new Coach(label, layout.travelClass(), layout.kind(), layout.seatLabels());
+    }
+
     public boolean hasLayoutsFile() {
         return hasLayoutsFile;
     }

@@ -51,7 +51,7 @@ class ManifestCsvTests {
         StringBuilder output = new StringBuilder();
         new ManifestCsv(output)
                 .writeBooking(new NamedBooking(
-                        "id", "R", BookingStatus.PURCHASED, 1, null, List.of(line), details, null, null));
+                        "id", "R", BookingStatus.PURCHASED, 1, null, List.of(line), details, null, null, null));
         try (CSVParser parser = CSVParser.parse(
                 output.substring(1), CSVFormat.RFC4180.builder().setHeader().get())) {
             return parser.getRecords();

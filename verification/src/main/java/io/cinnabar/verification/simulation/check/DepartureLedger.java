@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation.check;
 
+import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureFilter;
@@ -10,10 +11,12 @@ import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Query;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The departures that the accepted commands imply, which it compares with the list after each of them. */
@@ -23,6 +26,7 @@ final class DepartureLedger {
     private final Map<DepartureId, DepartureDefinition> definitions = new HashMap<>();
     private final Map<DepartureId, Row> rows = new HashMap<>();
     private final NavigableMap<Long, Map<DepartureId, Row>> rowsByIndex = new TreeMap<>(Map.of(0L, Map.of()));
+    private final Set<DepartureId> cancelledDepartures = new HashSet<>();
     private final Counters counters;
     private final StateReader state;
 
@@ -38,13 +42,27 @@ final class DepartureLedger {
     void recordCommand(Command.DepartureCommand command, long logIndex) {
         switch (command) {
             case Command.LoadDeparture(DepartureDefinition definition) -> recordDefinition(definition);
+            case Command.ReseatDeparture reseating -> recordDefinition(reseating.definition());
             case Command.SetSalesOpen(DepartureId departure, boolean isOpen) ->
                 setStatus(departure, isOpen ? Status.OPEN : Status.CLOSED);
-            case Command.RetireDeparture _ -> setStatus(command.departure(), Status.RETIRED);
+            case Command.SetCancelled setting
+            when setting.scope().isWhole() && setting.cancelled() -> cancelledDepartures.add(command.departure());
+            case Command.SetCancelled setting
+            when setting.scope().isWhole() -> cancelledDepartures.remove(command.departure());
+            case Command.RetireDeparture _ -> {
+                cancelledDepartures.remove(command.departure());
+                setStatus(command.departure(), Status.RETIRED);
+            }
             default -> {}
         }
         rowsByIndex.put(logIndex, new HashMap<>(rows));
         checkList();
+    }
+
+    void checkNotCancelled(BookedLine line) {
+        if (cancelledDepartures.contains(line.departure())) {
+            throw Invariant.BOOKING_MATCHES_RECEIPTS.createViolation("line=%s was sold on a cancelled departure", line);
+        }
     }
 
     /** Checks the rows of a scan of the snapshot at {@code logIndex}. */

@@ -2,6 +2,7 @@ package io.cinnabar.verification.simulation.check;
 
 import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
@@ -35,6 +36,7 @@ final class InventoryLedger {
         } else if (command instanceof Command.BookingCommand bookingCommand) {
             if (result.isAccepted()) {
                 Receipt receipt = toReceipt(bookingCommand, result.getValue());
+                receipt.addedLines().forEach(departures::checkNotCancelled);
                 bookings.recordReceipt(bookingCommand, receipt, logTime);
                 seats.recordReceipt(bookingCommand, receipt, departures::getDefinition, logTime);
             } else {
@@ -47,6 +49,9 @@ final class InventoryLedger {
                 bookings.removeDeparture(departureCommand.departure());
             } else if (command instanceof Command.LoadDeparture(DepartureDefinition definition)) {
                 seats.checkDefinition(definition, logTime);
+            } else if (command instanceof Command.ReseatDeparture reseating
+                    && Change.UPDATED.equals(result.getValue())) {
+                seats.recordReseating(reseating, logTime);
             }
         }
     }

@@ -9,9 +9,11 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatAssignment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -19,7 +21,7 @@ import java.util.function.Function;
 /** Who has which seat, derived from receipts alone, so that it shares no logic with the inventory. */
 final class SeatLedger {
     /** By names, because a new definition changes the indexes. */
-    private record Claim(BookingId bookingId, String fromCode, String toCode, List<SeatName> seats) {}
+    private record Claim(BookingId bookingId, int lineNumber, String fromCode, String toCode, List<SeatName> seats) {}
 
     private record SeatName(String coachLabel, String seatLabel) {}
 
@@ -39,7 +41,7 @@ final class SeatLedger {
             long logTime) {
         BookingId id = command.getBookingId();
         boolean isLive = receipt.status() == BookingStatus.HELD || receipt.status() == BookingStatus.PURCHASED;
-        if (!isLive || command instanceof Command.Exchange) {
+        if (!isLive || !command.lines().isEmpty()) {
             claimsByDeparture
                     .values()
                     .forEach(
@@ -47,6 +49,36 @@ final class SeatLedger {
         }
         expiryTimes.put(id, receipt.status() == BookingStatus.PURCHASED ? Long.MAX_VALUE : receipt.expiryTime());
         receipt.addedLines().forEach(line -> addClaim(id, line, definitions.apply(line.departure()), logTime));
+    }
+
+    void recordReseating(Command.ReseatDeparture command, long logTime) {
+        DepartureDefinition definition = command.definition();
+        List<Claim> claims = getLiveClaims(definition.id(), logTime);
+        Map<SeatAssignment, Claim> oldClaims = new LinkedHashMap<>();
+        for (SeatAssignment assignment : command.assignments()) {
+            oldClaims.put(
+                    assignment,
+                    claims.stream()
+                            .filter(claim -> claim.bookingId.equals(assignment.id())
+                                    && claim.lineNumber == assignment.lineNumber()
+                                    && claim.seats.size() == assignment.seats().size())
+                            .findFirst()
+                            .orElseThrow(() -> Invariant.BOOKING_MATCHES_RECEIPTS.createViolation(
+                                    "%s names no line on departure=%s", assignment, definition.id())));
+        }
+        claims.removeAll(oldClaims.values());
+        oldClaims.forEach((assignment, old) -> addClaim(
+                old.bookingId,
+                new BookedLine(
+                        old.lineNumber,
+                        definition.id(),
+                        definition.findStop(old.fromCode, 0),
+                        definition.findStop(old.toCode, 0),
+                        assignment.seats(),
+                        definition.computeHash()),
+                definition,
+                logTime));
+        checkDefinition(definition, logTime);
     }
 
     void removeDeparture(DepartureId departure) {
@@ -66,6 +98,7 @@ final class SeatLedger {
     private void addClaim(BookingId id, BookedLine line, DepartureDefinition definition, long logTime) {
         Claim claim = new Claim(
                 id,
+                line.lineNumber(),
                 definition.stops().get(line.fromStop()).code(),
                 definition.stops().get(line.toStop()).code(),
                 line.seats().stream().map(seat -> getSeatName(definition, seat)).toList());

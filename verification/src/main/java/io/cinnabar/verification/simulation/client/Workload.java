@@ -4,6 +4,7 @@ import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -19,6 +20,7 @@ import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatAssignment;
 import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.protocol.inventory.TaggedDeparture;
 import io.cinnabar.verification.simulation.check.Oracle;
@@ -190,7 +192,9 @@ public final class Workload {
 
     private Command.DepartureCommand drawDepartureCommand() {
         DepartureId departure = context.drawElement(departures);
-        return switch (random.nextInt(4)) {
+        return switch (random.nextInt(6)) {
+            case 4 -> drawCancellation(departure);
+            case 5 -> new Command.ReseatDeparture(drawDefinition(departure), drawAssignments(departure));
             case 0 -> {
                 lastRetiredDeparture = departure;
                 plannedCommands.add(new Command.RetireDeparture(departure));
@@ -202,6 +206,33 @@ public final class Workload {
                 yield new Command.LoadDeparture(drawDefinition(departure));
             }
         };
+    }
+
+    /** Some bookings are updated or moved before the departure is reinstated. */
+    private Command.DepartureCommand drawCancellation(DepartureId departure) {
+        Cancellation scope = random.nextBoolean()
+                ? Cancellation.WHOLE
+                : new Cancellation(false, List.of(random.nextInt(STOP_COUNT)));
+        for (int count = Math.min(bookings.size(), 3); count > 0; count--) {
+            plannedCommands.add(drawUpdate(bookings.remove(random.nextInt(bookings.size()))));
+        }
+        Cancellation everything =
+                new Cancellation(true, IntStream.range(0, STOP_COUNT).boxed().toList());
+        plannedCommands.add(new Command.SetCancelled(departure, everything, false, DepartureDefinition.ANY_HASH));
+        return new Command.SetCancelled(departure, scope, true, DepartureDefinition.ANY_HASH);
+    }
+
+    /** Reseats the first line of the latest booking on {@code departure}, which is accepted if that has one seat. */
+    private List<SeatAssignment> drawAssignments(DepartureId departure) {
+        return bookings.reversed().stream()
+                .filter(booking -> booking.reference().keys().getFirst().segmentKey() == departure.getSegmentKey())
+                .limit(1)
+                .map(booking -> new SeatAssignment(
+                        booking.reference().id(),
+                        booking.version(),
+                        0,
+                        List.of(new Seat(random.nextInt(COACHES.size()), random.nextInt(SEATS_PER_COACH - 2)))))
+                .toList();
     }
 
     /** Returns the usual definition, or one that shifts the indexes of stops or coaches, or that lacks some seats. */
@@ -232,6 +263,10 @@ public final class Workload {
         }
         return switch (choice) {
             case 0 -> new Command.EraseDetails(reference, version);
+            case 3 ->
+                random.nextBoolean()
+                        ? new Command.Reaccommodate(reference, version, Command.ALL_LINES, drawLines())
+                        : new Command.Cancel(reference, version, Command.ALL_LINES);
             case 1, 2 ->
                 new Command.Exchange(
                         reference, version, Command.ALL_LINES, drawLines(), choice == 1 ? null : drawDetails());

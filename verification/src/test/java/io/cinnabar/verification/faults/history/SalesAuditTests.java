@@ -95,6 +95,7 @@ class SalesAuditTests {
                 0,
                 List.of(new BookedLine(0, DEPARTURE, 0, 1, List.of(SEAT), 0)),
                 details,
-                io.cinnabar.protocol.inventory.Sale.UNKNOWN);
+                io.cinnabar.protocol.inventory.Sale.UNKNOWN,
+                List.of());
     }
 }

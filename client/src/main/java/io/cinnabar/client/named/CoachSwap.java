@@ -1,0 +1,197 @@
+package io.cinnabar.client.named;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cinnabar.client.named.ReaccommodationReport.Moved;
+import io.cinnabar.client.named.ReaccommodationReport.Unplaced;
+import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Departure;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.Precondition;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatAssignment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The plan for one swap of a departure's coaches. A line keeps its seats if all their labels remain with their class and
+ * kind. Any other line gets new seats as a whole, so that its party stays together.
+ */
+final class CoachSwap {
+    private record BookingLine(Booking booking, BookedLine line) {}
+
+    /** The rejections after which a new plan can succeed. */
+    private static final Set<Cause> CONCURRENT_CHANGES = Set.of(
+            Cause.PRECONDITION_FAILED, Cause.DEPARTURE_CHANGED, Cause.BOOKED_SEAT_AFFECTED, Cause.SEAT_UNAVAILABLE);
+
+    private final DepartureView view;
+    private final List<Coach> oldCoaches;
+    private final DepartureDefinition definition;
+    private final SeatPlan plan;
+    private final Map<Seat, Seat> keptSeats = new HashMap<>();
+    private final Set<Seat> blockedSeats = new HashSet<>();
+
+    private final Map<BookingLine, List<Seat>> assignedSeats = new HashMap<>();
+
+    CoachSwap(DepartureView view, List<Coach> coaches) {
+        this.view = view;
+        DepartureDefinition old = view.getDefinition();
+        oldCoaches = old.coaches();
+        definition = new DepartureDefinition(old.id(), old.stops(), coaches, old.salesCloseTime(), old.retireTime());
+        plan = new SeatPlan(definition);
+    }
+
+    /** A concurrent change is rejected with {@code DEFINITION_CHANGED}. */
+    CompletableFuture<NamedResult<ReaccommodationReport>> run(boolean isDryRun) {
+        matchSeats();
+        return view.readBookings().thenCompose(bookings -> {
+            List<BookingLine> affected = planSeats(bookings);
+            ReaccommodationReport report = createReport(affected, isDryRun);
+            return report.applied() ? submitPlan(affected, report) : completedFuture(NamedResult.accept(report));
+        });
+    }
+
+    private void matchSeats() {
+        Set<Seat> oldBlockedSeats = Set.copyOf(view.tagged().blockedSeats());
+        for (int coachIndex = 0; coachIndex < oldCoaches.size(); coachIndex++) {
+            Coach coach = oldCoaches.get(coachIndex);
+            for (int seatIndex = 0; seatIndex < coach.seatLabels().size(); seatIndex++) {
+                Seat seat = new Seat(coachIndex, seatIndex);
+                Seat match =
+                        definition.findSeat(coach.label(), coach.seatLabels().get(seatIndex));
+                if (match != null
+                        && SeatPlan.isEquivalent(coach, definition.coaches().get(match.coachIndex()))) {
+                    keptSeats.put(seat, match);
+                }
+                if (match != null && oldBlockedSeats.contains(seat)) {
+                    blockedSeats.add(match);
+                }
+            }
+        }
+        plan.setTaken(List.copyOf(blockedSeats), 0, definition.stops().size() - 1, true);
+    }
+
+    /** Returns the lines that need other seats. Purchased ones choose first, then larger parties, then longer journeys. */
+    private List<BookingLine> planSeats(List<Booking> bookings) {
+        List<BookingLine> affected = new ArrayList<>();
+        for (Booking booking : bookings) {
+            for (BookedLine line : booking.lines()) {
+                List<Seat> seats = listKeptSeats(line);
+                plan.setTaken(seats, line.fromStop(), line.toStop(), true);
+                if (seats.size() < line.seats().size()) {
+                    affected.add(new BookingLine(booking, line));
+                }
+            }
+        }
+        affected.sort(Comparator.comparing((BookingLine item) -> item.booking.status() == BookingStatus.HELD)
+                .thenComparingInt(item -> -item.line.seats().size())
+                .thenComparingInt(item -> item.line.fromStop() - item.line.toStop()));
+        affected.forEach(this::reseatLine);
+        return affected;
+    }
+
+    private void reseatLine(BookingLine item) {
+        BookedLine line = item.line;
+        List<Seat> ownSeats = listKeptSeats(line).stream()
+                .filter(seat -> !blockedSeats.contains(seat))
+                .toList();
+        plan.setTaken(ownSeats, line.fromStop(), line.toStop(), false);
+        // A passenger is known only by the index of the seat in the line, so each index keeps its class.
+        Map<Seat, Seat> replacements = new HashMap<>();
+        SeatPlan.groupSeats(line.seats(), oldCoaches).forEach((model, oldSeats) -> {
+            List<Seat> newSeats = plan.takeSeats(line.fromStop(), line.toStop(), model, oldSeats.size());
+            IntStream.range(0, newSeats.size())
+                    .forEach(index -> replacements.put(oldSeats.get(index), newSeats.get(index)));
+        });
+        if (replacements.size() == line.seats().size()) {
+            assignedSeats.put(item, line.seats().stream().map(replacements::get).toList());
+        } else {
+            plan.setTaken(List.copyOf(replacements.values()), line.fromStop(), line.toStop(), false);
+        }
+    }
+
+    private List<Seat> listKeptSeats(BookedLine line) {
+        return line.seats().stream()
+                .map(keptSeats::get)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private ReaccommodationReport createReport(List<BookingLine> affected, boolean isDryRun) {
+        int hash = definition.computeHash();
+        NameResolver resolver =
+                new NameResolver(new Departure(definition, hash, false), definition.coaches(), new StopTexts());
+        List<Moved> moved = new ArrayList<>();
+        List<Unplaced> unplaced = new ArrayList<>();
+        affected.stream()
+                .collect(Collectors.groupingBy(BookingLine::booking, LinkedHashMap::new, Collectors.toList()))
+                .forEach((booking, items) -> {
+                    BookingReference reference = booking.reference();
+                    List<NamedLine> before = view.describeLines(
+                            items.stream().map(BookingLine::line).toList());
+                    if (!assignedSeats.keySet().containsAll(items)) {
+                        unplaced.add(new Unplaced(
+                                reference.id().toString(), reference.toString(), before, List.of(Cause.SOLD_OUT)));
+                        return;
+                    }
+                    List<NamedLine> after = items.stream()
+                            .map(item -> resolver.describeLine(new BookedLine(
+                                    item.line.lineNumber(),
+                                    definition.id(),
+                                    item.line.fromStop(),
+                                    item.line.toStop(),
+                                    getAssignedSeats(item),
+                                    hash)))
+                            .toList();
+                    moved.add(new Moved(
+                            reference.id().toString(),
+                            reference.toString(),
+                            reference.keys().size() > 1,
+                            before,
+                            after));
+                });
+        return new ReaccommodationReport(!isDryRun && unplaced.isEmpty(), moved, unplaced);
+    }
+
+    private List<Seat> getAssignedSeats(BookingLine item) {
+        return requireNonNull(assignedSeats.get(item));
+    }
+
+    private CompletableFuture<NamedResult<ReaccommodationReport>> submitPlan(
+            List<BookingLine> affected, ReaccommodationReport report) {
+        List<SeatAssignment> assignments = affected.stream()
+                .map(item -> new SeatAssignment(
+                        item.booking.reference().id(),
+                        item.booking.version(),
+                        item.line.lineNumber(),
+                        getAssignedSeats(item)))
+                .toList();
+        return view.submitter()
+                .submit(
+                        Precondition.requireTag(view.tagged().formatTag())
+                                .applyTo(new Command.ReseatDeparture(definition, assignments)),
+                        null)
+                .thenApply(result -> !result.isAccepted()
+                                && CONCURRENT_CHANGES.contains(
+                                        result.getRejection().cause())
+                        ? NamedResult.reject(NamedRejection.DEFINITION_CHANGED)
+                        : NamedResult.convert(result, unused -> report));
+    }
+}

@@ -1,0 +1,114 @@
+package io.cinnabar.client.named;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.Departure;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.LegRange;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.SeatMap;
+import io.cinnabar.protocol.inventory.TaggedDeparture;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A departure as an operator's plan sees it. Its further reads fail with {@link UnresolvedNameException} and
+ * {@code DEFINITION_CHANGED} once the definition is replaced.
+ */
+record DepartureView(
+        OperationSubmitter submitter, TaggedDeparture tagged, DepartureSummary summary, NameResolver resolver) {
+    /** Bounds the memory of a plan. */
+    static final int MAX_BOOKING_COUNT = 32_768;
+
+    /** Fails with {@link UnresolvedNameException} if the departure does not exist. */
+    static CompletableFuture<DepartureView> read(OperationSubmitter submitter, DepartureId id) {
+        return submitter
+                .submit(new Query.GetTaggedDeparture(id), null)
+                .thenCombine(submitter.submit(new Query.GetSummaries(List.of(id)), null), (result, summaries) -> {
+                    if (!result.isAccepted()) {
+                        throw new UnresolvedNameException(Definitions.describeAbsence(id));
+                    }
+                    Departure departure = result.getValue().departure();
+                    List<DepartureSummary> rows = summaries.getValue();
+                    requireCurrent(
+                            !rows.isEmpty() && rows.get(0).state().definitionHash() == departure.definitionHash());
+                    return new DepartureView(
+                            submitter,
+                            result.getValue(),
+                            rows.get(0),
+                            new NameResolver(departure, departure.definition().coaches(), new StopTexts()));
+                });
+    }
+
+    DepartureDefinition getDefinition() {
+        return tagged.departure().definition();
+    }
+
+    List<NamedLine> describeLines(List<BookedLine> lines) {
+        return lines.stream().map(resolver::describeLine).toList();
+    }
+
+    CompletableFuture<List<Booking>> readBookings() {
+        return readBookings(null, new ArrayList<>());
+    }
+
+    /** Reads the seat map of each leg. */
+    CompletableFuture<List<SeatMap>> readSeatMaps() {
+        return Futures.collectAll(IntStream.range(0, getDefinition().stops().size() - 1)
+                .mapToObj(leg -> submitter
+                        .submit(new Query.GetSeatMap(new LegRange(summary.id(), leg, leg + 1)), null)
+                        .thenApply(result -> {
+                            requireCurrent(
+                                    result.isAccepted() && result.getValue().definitionHash() == resolver.getHash());
+                            return result.getValue();
+                        }))
+                .toList());
+    }
+
+    static List<Seat> listTakenSeats(SeatMap seatMap) {
+        List<Seat> seats = new ArrayList<>();
+        for (int coachIndex = 0; coachIndex < seatMap.coaches().size(); coachIndex++) {
+            List<SeatMap.State> states = seatMap.coaches().get(coachIndex);
+            for (int seatIndex = 0; seatIndex < states.size(); seatIndex++) {
+                if (states.get(seatIndex) != SeatMap.State.FREE) {
+                    seats.add(new Seat(coachIndex, seatIndex));
+                }
+            }
+        }
+        return seats;
+    }
+
+    private CompletableFuture<List<Booking>> readBookings(@Nullable BookingId cursor, List<Booking> bookings) {
+        return submitter
+                .submit(new Query.GetManifest(summary.id(), cursor, Limits.MAX_MANIFEST_PAGE_BOOKINGS, false), null)
+                .thenCompose(result -> {
+                    requireCurrent(result.isAccepted()
+                            && result.getValue().bookings().stream()
+                                    .allMatch(
+                                            booking -> booking.lines().get(0).definitionHash() == resolver.getHash()));
+                    bookings.addAll(result.getValue().bookings());
+                    if (bookings.size() > MAX_BOOKING_COUNT) {
+                        throw new IllegalArgumentException("departure=%s has more than maxBookingCount=%d"
+                                .formatted(summary.id(), MAX_BOOKING_COUNT));
+                    }
+                    BookingId nextCursor = result.getValue().nextCursor();
+                    return nextCursor == null ? completedFuture(bookings) : readBookings(nextCursor, bookings);
+                });
+    }
+
+    private static void requireCurrent(boolean isCurrent) {
+        if (!isCurrent) {
+            throw new UnresolvedNameException(NamedRejection.DEFINITION_CHANGED);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package io.cinnabar.client.named;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Parts;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.Stop;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A departure to which passengers move, or on which a dry run plans their seats. */
+final class MoveTarget {
+    /** The lines that a booking has got, and its new reference. */
+    record Placement(BookingReference reference, List<NamedLine> lines) {}
+
+    /** Seats of one class, to be requested between the target's stops. */
+    private record Party(LineRequest.BestAvailable request, Coach model) {}
+
+    private final DepartureView view;
+
+    /** Null unless this is a dry run. */
+    private final @Nullable SeatPlan plan;
+
+    private MoveTarget(DepartureView view, @Nullable SeatPlan plan) {
+        this.view = view;
+        this.plan = plan;
+    }
+
+    static CompletableFuture<MoveTarget> read(OperationSubmitter submitter, DepartureId id, boolean isDryRun) {
+        return DepartureView.read(submitter, id)
+                .thenCompose(view -> !isDryRun
+                        ? completedFuture(new MoveTarget(view, null))
+                        : view.readSeatMaps().thenApply(seatMaps -> {
+                            SeatPlan plan = new SeatPlan(view.getDefinition());
+                            for (int leg = 0; leg < seatMaps.size(); leg++) {
+                                plan.setTaken(DepartureView.listTakenSeats(seatMaps.get(leg)), leg, leg + 1, true);
+                            }
+                            return new MoveTarget(view, plan);
+                        }));
+    }
+
+    /** Replaces all of {@code lines}, which {@code booking} has on {@code source}, or none. */
+    CompletableFuture<NamedResult<Placement>> placeBooking(
+            DepartureView source, Booking booking, List<BookedLine> lines) {
+        List<Party> parties = new ArrayList<>();
+        try {
+            for (BookedLine line : lines) {
+                SeatPlan.groupSeats(line.seats(), source.getDefinition().coaches())
+                        .forEach((model, seats) -> parties.add(resolveParty(source, line, model, seats.size())));
+            }
+        } catch (UnresolvedNameException e) {
+            return completedFuture(NamedResult.reject(e.getRejection()));
+        }
+        if (parties.size() > Limits.MAX_LINES_PER_BOOKING) {
+            return completedFuture(reject(Cause.BOOKING_TOO_LARGE));
+        }
+        if (plan != null) {
+            return completedFuture(planParties(plan, booking, lines, parties));
+        }
+        // A manifest's reference has the current coaches only of its own departure.
+        BookingReference reference = new BookingReference(
+                booking.reference().id(),
+                booking.reference().keys().stream()
+                        .map(key -> new BookingReference.Key(key.segmentKey(), Parts.ALL_COACHES))
+                        .toList());
+        Command.Reaccommodate command = new Command.Reaccommodate(
+                reference,
+                booking.version(),
+                lines.stream().map(BookedLine::lineNumber).collect(Collectors.toSet()),
+                parties.stream().<LineRequest>map(Party::request).toList());
+        return view.submitter()
+                .submit(command, null)
+                .thenApply(result -> NamedResult.convert(
+                        result,
+                        receipt -> new Placement(receipt.reference(), view.describeLines(receipt.addedLines()))));
+    }
+
+    private Party resolveParty(DepartureView source, BookedLine line, Coach model, int seatCount) {
+        DepartureId id = view.summary().id();
+        LineRequest.BestAvailable request = (LineRequest.BestAvailable) view.resolver()
+                .resolveLine(new CompletedLine(
+                        new NamedLineRequest(
+                                id.getTrain(), id.getServiceDate(), null, null, null, model.travelClass(), seatCount),
+                        source.resolver().describeCall(line.fromStop()),
+                        source.resolver().describeCall(line.toStop())));
+        String travelClass = view.getDefinition().getClasses().get(request.classIndex());
+        List<Coach> coaches = view.getDefinition().coaches().stream()
+                .filter(coach -> coach.travelClass().equals(travelClass))
+                .toList();
+        // Best available does not tell a seat from a berth.
+        if (coaches.stream().anyMatch(coach -> coach.kind() != model.kind())) {
+            throw new UnresolvedNameException(new NamedRejection(Cause.CLASS_NOT_FOUND));
+        }
+        return new Party(request, coaches.get(0));
+    }
+
+    private NamedResult<Placement> planParties(
+            SeatPlan seatPlan, Booking booking, List<BookedLine> lines, List<Party> parties) {
+        List<BookedLine> planned = new ArrayList<>();
+        for (Party party : parties) {
+            LineRequest request = party.request;
+            Cause cause = predictRejection(request);
+            List<Seat> seats = cause != null
+                    ? List.of()
+                    : seatPlan.takeSeats(request.fromStop(), request.toStop(), party.model, request.seatCount());
+            if (seats.isEmpty()) {
+                planned.forEach(line -> seatPlan.setTaken(line.seats(), line.fromStop(), line.toStop(), false));
+                return reject(cause == null ? Cause.SOLD_OUT : cause);
+            }
+            int lineNumber =
+                    lines.get(Math.min(planned.size(), lines.size() - 1)).lineNumber();
+            planned.add(new BookedLine(
+                    lineNumber,
+                    request.departure(),
+                    request.fromStop(),
+                    request.toStop(),
+                    seats,
+                    request.definitionHash()));
+        }
+        return NamedResult.accept(new Placement(booking.reference(), view.describeLines(planned)));
+    }
+
+    /** No read tells whether a train with closed sales has left a stop, so this uses the local clock. */
+    private @Nullable Cause predictRejection(LineRequest request) {
+        DepartureState state = view.summary().state();
+        if (state.cancellation().affectsRange(request.fromStop(), request.toStop())) {
+            return state.cancellation().isWhole() ? Cause.DEPARTURE_CANCELLED : Cause.STOP_CANCELLED;
+        }
+        Stop stop = view.getDefinition().stops().get(request.fromStop());
+        Instant leaveTime = stop.departureTime() == null ? stop.arrivalTime() : stop.departureTime();
+        boolean hasLeft =
+                leaveTime != null && !Instant.now().isBefore(leaveTime.plus(Duration.ofMinutes(state.delayMinutes())));
+        boolean isWithdrawn = state.removedFromTimetable() && state.status() != DepartureState.Status.OPEN;
+        return hasLeft || isWithdrawn ? Cause.SALES_CLOSED : null;
+    }
+
+    private static NamedResult<Placement> reject(Cause cause) {
+        return NamedResult.reject(new NamedRejection(cause));
+    }
+}
