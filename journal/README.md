@@ -33,6 +33,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Stalls and the tail on one machine](tail-latency.md)
 - [What limits throughput on one machine](shared-disk.md)
 - [Backup, restore and replacing a machine](backup.md)
+- [The change feed and the export](change-feed.md), and [the archive](archive.md)
 - [Fencing a replaced machine](fencing.md)
 - [Converting the data of release 0.1](migration.md)
 

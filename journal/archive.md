@@ -1,0 +1,18 @@
+# The archive
+
+A backup loses the sales after it. The archive is the committed log and periodic bases, copied by a separate process.
+
+| Decision | Alternative | Why |
+|---|---|---|
+| The archiver is a client. | Each replica writes to the archive. | A slow or full archive cannot hold up a replica, and replicas need no mount. The price is a gap if it stops for longer than their log lasts; it then takes a base. |
+| The binary protocol. | HTTP. | The client already has failover, and entries need no second encoding. |
+| A replica streams a base from a snapshot. | The archiver replays the log. | That would need a replica's memory and cores. |
+| A restore learns erasures from the whole archive, and applies them by booking id. | Rewrite the archive at each erasure. | Files stay immutable. But the details remain in them until the retention ends, and a gap after `--until` could hide an erasure, so it is refused. |
+| A restore has a new cluster id. | A separate history id. | The id already keeps former replicas and Java clients away. HTTP clients do not check it, hence `--old-disks-erased`. |
+
+Segments have checksums and overlap by one entry, which detects damage and a change of history, but not tampering.
+
+With three replicas at 195,000 commands/s on an overloaded shared machine, the archive was 150 to 213 ms behind in five
+samples. `verify faults` runs an archiver throughout, restores from it, and compares the digest with the cluster's.
+
+**Not built:** fencing the former disks in place of `--old-disks-erased`, and a base at the finalization of an upgrade.
