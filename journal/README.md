@@ -36,6 +36,11 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [The change feed and the export](change-feed.md), and [the archive](archive.md)
 - [Fencing a replaced machine](fencing.md)
 - [Converting the data of release 0.1](migration.md)
+- [Bytes written for a command with tickets](bytes-written.md)
+- [A full disk costs time, not a process](full-disk.md)
+- [A large state on finite disks](large-state.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [Sites](sites.md)
 
 ## Execution
 
@@ -52,6 +57,9 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Scans of a snapshot](snapshot-scans.md)
 - [The cost of a command](execution-cost.md)
 - [The cost of a command in an image](execution-in-images.md)
+- [One handler for each operation](operation-handlers.md)
+- [Throughput and the tail on one machine](peak-throughput.md)
+- [Timed ids](timed-ids.md)
 
 ## Recovery
 
@@ -73,6 +81,9 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Fetching details by id](details-by-id.md)
 - [The measurements of release 0.1.2](release-0.1.2-figures.md)
 - [Measurements that later ones replaced](figures-before-0.2.0.md)
+- [The cost of a cold start](rejoin-cold-start.md)
+- [A rejoin under overload](rejoin-overload.md)
+- [A standby process](standby.md)
 
 ## Requests and interfaces
 
@@ -90,6 +101,8 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [One health verdict](health-verdict.md)
 - [Blocked log output](blocked-output.md)
 - [Confirming a revoked token](token-revocation.md)
+- [Disruptions](disruptions.md)
+- [An importer that stores facts and asks two questions](import-facts-and-questions.md)
 
 ## Verification and measurement
 

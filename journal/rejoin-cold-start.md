@@ -1,3 +1,4 @@
+# The cost of a cold start
 
 **Method.** The receiver has 8 cores; four sources and the generator have 4 each. TLS, 2 GB, 200,000 commands/s. The receiver is killed
 4 s after its last rejoin, and transfers about 380 MB after 10 s. Variants alternate, with two runs each, so small differences mean nothing.
