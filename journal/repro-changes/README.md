@@ -44,3 +44,4 @@ The author of that change also wrote these.
 |---|---|
 | [retry-known-k7-full-disk](retry-known-k7-full-disk.diff) | It waited until opening the sales was refused, which cannot add to the state and is now accepted. It asks `/readyz/sales` instead, and repeats the same sales. |
 | [storage-unreadable-log-sector-crash-loop](storage-unreadable-log-sector-crash-loop.diff) | Log files are larger and there is one more spare, so it writes four times the log, and requires the same distance from the end. |
+| [recovery-crash-loop-blocks-repair](recovery-crash-loop-blocks-repair.diff) | Its details now stay in an adopted log file, so it flips the same bit there. |
