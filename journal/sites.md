@@ -58,3 +58,25 @@ What remains is the longer wait for the replica that is down, which is the purpo
 
 That change first left the leader's wait for its quorum unscaled. At a round trip of about 1 s each election then succeeded without a backoff, and each
 leader stepped down: four terms in 30 s in all of 16 seeds, and none since that wait follows the distance too.
+
+The leader's window did not follow the distance either. In one seed of 7,000 with sites, the followers outside a site with a majority were limited by it,
+and skipped 515 times without ever staying complete. With a window that grows by itself for each 10 ms, up to fourfold, they skipped 4 times. The limit is
+now threefold, to stay below a connection's queue.
+
+## Measurements
+
+`bench sites --read-share 0.1` at 200,000 commands/s and 2.2 GB, on 32 idle cores, with 10 s measured before the loss, and before the window grew. The first
+run was stopped by a timeout during its verification, so it is unverified and lacks the last figures.
+
+| Figure | Target | Outage of 120 s | 30 s | 30 s |
+|---|---|---|---|---|
+| p99 of commands, of reads, ms | 20 | 25.1, 22.8 | 23.0, 20.2 | 26.1, 20.9 |
+| Log into site b, over that into the single replica of c | 1 | 1.01 | 1.01 | 1.01 |
+| Gap at the loss, ms | 700 | 789 | 750 | 765 |
+| Worst second after it | 0.95 | 0.96 | 0.98 | 0.98 |
+| Both rejoins ended, by their logs, s | 10 | 9.8 | 9.5 | 6.7 |
+| Copies of the state between sites | 1.2 | 0.98 | 1.13 | 0.97 |
+| All five were full members, s | | | 35.6 | 29.6 |
+
+**Open.** Some replica was not a full member for over 20 s after both rejoins had ended. The logs that would name it were not kept. The scenario then
+looked for the leader's return too late to measure its gap, and now watches for both. On a loaded machine that gap was 177 and 208 ms, against a target of 100.

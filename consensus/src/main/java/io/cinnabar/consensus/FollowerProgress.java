@@ -217,8 +217,7 @@ final class FollowerProgress {
     }
 
     private boolean isWindowOpen() {
-        return matchIndex >= log.getBaseIndex()
-                && log.getByteCount(matchIndex, sentIndex) < context.settings.maxInFlightBytes();
+        return matchIndex >= log.getBaseIndex() && log.getByteCount(matchIndex, sentIndex) < context.getWindowBytes();
     }
 
     private boolean isReplicating() {

@@ -32,6 +32,12 @@ final class RaftContext {
     /** A follower waits for a distant leader at least this many round trips, which covers a retransmission. */
     private static final int LEADER_ROUND_TRIP_COUNT = 5;
 
+    /** The window grows by the configured one for each such round trip. */
+    private static final int WINDOW_ROUND_TRIP_MILLIS = 10;
+
+    /** Keeps a window below the queue of a connection. */
+    private static final int MAX_WINDOW_FACTOR = 3;
+
     private record DeferredMessage(int to, RaftMessage message) {}
 
     final RaftSettings settings;
@@ -188,6 +194,13 @@ final class RaftContext {
 
     long getLocalStaggerMillis(int rank) {
         return (long) rank * settings.heartbeatMillis() / 5;
+    }
+
+    /** Returns the unacknowledged bytes for each follower. A distant one needs more to keep the log's rate. */
+    long getWindowBytes() {
+        long localBytes = settings.maxInFlightBytes();
+        long distantBytes = localBytes + localBytes * roundTripMillis / WINDOW_ROUND_TRIP_MILLIS;
+        return Math.min(distantBytes, MAX_WINDOW_FACTOR * localBytes);
     }
 
     long getLeaderTimeoutMillis() {

@@ -13,6 +13,7 @@ import io.cinnabar.localcluster.SiteNetwork;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The {@code sites} scenario: a steady load for {@code steadyDuration}, the loss of the preferred site for {@code
@@ -65,7 +66,7 @@ public record SiteLoss(SiteNetwork sites, Duration steadyDuration, Duration outa
         return new Measurement(run.waitForWindow(lossNanos, EpochClock.getNanos()), fields);
     }
 
-    /** The log's bytes are those of the commands, which the replicas pack, so one copy is about 1. */
+    /** The log's bytes are those of the commands, which the replicas pack, so one copy is below 1. Site c has one replica of five. */
     private Report measureSteadyLoad(BenchmarkRun run, PeerNetwork network) {
         List<String> remoteSites = SiteNetwork.SITE_NAMES.subList(1, SiteNetwork.SITE_NAMES.size());
         long startNanos = EpochClock.getNanos();
@@ -90,21 +91,42 @@ public record SiteLoss(SiteNetwork sites, Duration steadyDuration, Duration outa
         long startNanos = EpochClock.getNanos();
         run.getSeries().recordEvent(startNanos, "site_started");
         homeReplicas.forEach(ReplicaProcess::start);
+        // The leader can return to the first replica before the last one is complete.
+        long rejoinNanos = 0;
+        long leaderNanos = 0;
+        double stateCopyCount = 0;
+        while (rejoinNanos == 0 || leaderNanos == 0) {
+            boolean isRejoinDue = rejoinNanos == 0;
+            boolean isLeaderDue = leaderNanos == 0;
+            List<ReplicaStatus> statuses = run.getObserver()
+                    .waitForValue(
+                            "the preferred site is complete and has the leader",
+                            ClusterObserver.RECOVERY_TIMEOUT,
+                            () -> Optional.of(run.getObserver().fetchStatuses())
+                                    .filter(all -> (isRejoinDue && isHomeComplete(all))
+                                            || (isLeaderDue && hasHomeLeader(all))));
+            if (isRejoinDue && isHomeComplete(statuses)) {
+                rejoinNanos = EpochClock.getNanos();
+                run.getSeries().recordEvent(rejoinNanos, "site_complete");
+                stateCopyCount = countRemoteCopies(statuses);
+            }
+            if (isLeaderDue && hasHomeLeader(statuses)) {
+                leaderNanos = EpochClock.getNanos();
+                run.getSeries().recordEvent(leaderNanos, "leader_returned");
+            }
+        }
         run.getObserver().waitUntilAllServe();
-        long rejoinNanos = EpochClock.getNanos();
-        run.getSeries().recordEvent(rejoinNanos, "site_complete");
-        double stateCopyCount = countRemoteCopies(run.getObserver().fetchStatuses());
-        waitForHomeLeader(run);
-        long leaderNanos = EpochClock.getNanos();
-        run.getSeries().recordEvent(leaderNanos, "leader_returned");
-        Window transfer = run.waitForWindow(Math.min(rejoinNanos, leaderNanos - SETTLE_NANOS), run.waitForSales());
+        long endNanos = EpochClock.getNanos();
+        run.waitForSales();
+        Window transfer = run.waitForWindow(leaderNanos - SETTLE_NANOS, leaderNanos + SETTLE_NANOS);
         return new Report()
                 .put("rejoin_seconds", EpochClock.toSeconds(rejoinNanos - startNanos))
                 .put(
                         "rejoin_worst_second_share",
-                        run.getTimeline().getWorstSecondShare(run.waitForWindow(startNanos, leaderNanos)))
+                        run.getTimeline().getWorstSecondShare(run.waitForWindow(startNanos, endNanos)))
+                .put("all_complete_seconds", EpochClock.toSeconds(endNanos - startNanos))
                 .put("state_copies_between_sites", stateCopyCount)
-                .put("leader_return_seconds", EpochClock.toSeconds(leaderNanos - rejoinNanos))
+                .put("leader_return_seconds", EpochClock.toSeconds(Math.max(0, leaderNanos - rejoinNanos)))
                 .put("leader_return_gap_ms", getLongestGapMillis(run, transfer));
     }
 
@@ -125,6 +147,20 @@ public record SiteLoss(SiteNetwork sites, Duration steadyDuration, Duration outa
         return (double) remoteBytes / copyBytes;
     }
 
+    private boolean isHomeComplete(List<ReplicaStatus> statuses) {
+        return statuses.stream()
+                .filter(ReplicaStatus::isFullMember)
+                .map(ReplicaStatus::replicaId)
+                .toList()
+                .containsAll(listHomeIds());
+    }
+
+    private boolean hasHomeLeader(List<ReplicaStatus> statuses) {
+        return statuses.stream()
+                .anyMatch(status -> status.role() == ReplicaStatus.Role.LEADER
+                        && listHomeIds().contains(status.replicaId()));
+    }
+
     private List<Integer> listHomeIds() {
         return sites.listReplicaIds(SiteNetwork.HOME_SITE);
     }
@@ -134,7 +170,7 @@ public record SiteLoss(SiteNetwork sites, Duration steadyDuration, Duration outa
         observer.waitUntil(
                 "the leader is in the preferred site",
                 ClusterObserver.RECOVERY_TIMEOUT,
-                () -> listHomeIds().contains(observer.fetchLeaderStatus().replicaId()));
+                () -> hasHomeLeader(observer.fetchStatuses()));
     }
 
     private static double getLongestGapMillis(BenchmarkRun run, Window window) {
