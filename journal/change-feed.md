@@ -50,6 +50,11 @@ either case, and is already in the log.
 | With pages of 256 KiB and reads of 125 ms on an overloaded machine, a consumer reached 41,000 to 139,000 events/s of 195,000. | Pages of up to 2 MiB. |
 | The fetch of events was counted in the rejoin time, although the replica served and voted. | The benchmark reports it separately, and `status --wait` still waits for it. |
 
+**Open:** only the replica that stores or sends a snapshot must have synced its events. If the others skip the same entries, or lose
+their unsynced events and then skip, one copy remains until they have fetched it. In simulator seed 72 of commit 5c9fa5ab a flipped bit
+hit that copy, and the consumer got 410. The checker now permits this loss, but only without a complete majority beside the damaged
+file. A skip could instead wait until a majority has the events, which would put them into the rejoin time.
+
 A read never waits in a replica, for the reason in [lists at one log position](snapshot-scans.md): the client polls.
 
 ## Measurements
@@ -60,6 +65,7 @@ Three replicas on 12 cores of an overloaded shared machine, so the times are rou
 |---|---|---|
 | Cores of the cluster at 100,000 commands/s with TLS, three runs | 2.04, 1.67, 1.98 | 1.97, 1.87, 2.31 |
 | Bookings that the benchmark preloads for 100 MB of state | 536,000 | 527,000 |
+| Bytes received in one rejoin by transfer | 151.1 MB | 152.8 MB, and the events were complete 1.9 s later |
 
 At 195,000 commands/s each replica wrote 43 bytes of events for a command. A cold Java consumer of indexed events fell 2.4 s behind,
 caught up at 285,000 events/s, and then lagged by a median of 198 ms, while a command took a median of 78 ms.
