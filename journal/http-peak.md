@@ -1,0 +1,55 @@
+# The standard workload over HTTPS
+
+The target is 200,000 keyed commands/s with p99 under 50 ms. It had never been run: a `wrk` script sent nine reads for each hold, in a closed
+loop and without verification. `bench --interface http` replaces it.
+
+**The target is missed: 60,000/s is the highest rate that met the limit.** These are single runs of 20 s on one idle 32-core machine, with five
+replicas, the standard state and `--threads 8`. All verified.
+
+| Offered | Achieved | p50, p99, ms | Cores of the cluster, the generator | Resident |
+|---|---|---|---|---|
+| 60,000 | 59,908 | 9, 31 | 17.9, 5.2 | 3.4 GB |
+| 80,000 | 79,769 | 21, 104 | 19.1, 5.3 | 3.7 GB |
+| 120,000 | 44,521, not valid | 10,879, 11,665 | 16.7, 8.1 | 3.7 GB |
+
+A rejoin at 60,000/s, 1.5 million commands behind, voted after 2.4 s, served after 6.8 s and ended after 11.2 s. Its worst second had 84%.
+
+The cluster takes 300 µs for each command at 60,000/s, but only 60 µs for each further one up to 80,000/s. So most of the cost seems fixed.
+The untested suspect is tiny batches: each of 30 connection threads submits one in every iteration. Pacing them as the Java client does
+is the first thing to try, and the second is whether six threads beat four.
+
+## What failed first
+
+The first runs started at the full rate, and all collapsed: 28,000 to 49,000 state changes/s of the 100,000 to 200,000 offered, at a p99 of 26 s.
+The preload does not use HTTP, so that path was uncompiled and without definitions. In the backlog every hold expired before its
+purchase, and the generator's ZGC took 1.4 cores. The rate now rises during the warm-up, the generator uses G1, and a request goes to the
+replica with the most idle connections. A proxy in front of a cold cluster needs such a slow start too.
+
+## Changes
+
+The shares are from one profile each. No change was timed alone.
+
+| Change | Reason, or gain |
+|---|---|
+| Cached definitions share the texts of their stops | The cache held about 20,000 of the 72,000 departures. Definition threads and the collector fell from 11 to 15% of a replica's samples to 3%. |
+| A receipt decodes one seat label, not its coach | That was 15% of the workers' samples, on every replica. |
+| Half of the cores serve connections, at most 6 | It was a quarter, at most 4. A replica's share of the peak needs over 3 cores, and an 8-core machine had two threads. |
+| One authorization if the body arrives with its header | The second was 2% of the connection threads. |
+
+## Where the time goes
+
+The profile of a connection thread is flat:
+
+| Part | Share |
+|---|---|
+| `send`, `recv`, `epoll` and wake-ups | 22% |
+| TLS, through JNI | 17% |
+| JSON in and out | 17% |
+| The HTTP codec | 5% |
+| Keys, tokens, routing, names, futures and encoding | 39% |
+
+With one request at a time on a connection, each command costs four system calls and two TLS records, each encrypted and decrypted on the one machine, and no batching
+reduces that. Only HTTP/2 would share them among requests. It was not built: every limit of `HttpConnection` would need a form for streams.
+
+The probe before a purchase with details adds 28% to the log's commands and a second round trip. Omitting it for short-lived keys was
+rejected, since a retry would then write erased details to the log again.
