@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.backup.MergedLog;
 import io.cinnabar.backup.StoppedDirectories;
+import io.cinnabar.consensus.RaftSettings;
 import io.cinnabar.engine.PayloadCodec;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
@@ -262,7 +263,7 @@ class ForcedVoteScenarioTests {
             scenario.startAll();
             scenario.checkProgress();
             // Only a witness exposes a force that never started, and it stores a counter at its own next interval.
-            scenario.runMillis(1000);
+            scenario.runMillis(2L * RaftSettings.DEFAULT.counterMillis());
             lagging.kill();
             Command.Buy purchase = scenario.buySeat(holder, 0);
             scenario.getMachines().forEach(SimulatedMachine::kill);
