@@ -9,11 +9,14 @@ import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.match.DepartureRecord;
 import io.cinnabar.timetable.match.Field;
 import io.cinnabar.timetable.match.LoadedDeparture;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,15 @@ final class RetireTimeUpdater {
             ImportPlan plan,
             List<LoadedDeparture> departures) {
         Map<DepartureId, Update> updates = new HashMap<>();
+        for (LoadedDeparture departure : plan.resolution.getMatching().unmatched()) {
+            Instant retireTime = departure.getRetireTime();
+            if (retireTime != null && !departure.isRetired() && plan.resolution.isFrozen(departure)) {
+                // It keeps its own margin, because this import's flags may not apply to its date or feed.
+                DepartureRecord record = plan.resolution.getRecordWithIgnoredTimes(departure);
+                Duration shift = Duration.between(departure.getRecord().latestStopTime(), record.latestStopTime());
+                updates.put(departure.getId(), new Update(departure, record, retireTime.plus(shift)));
+            }
+        }
         for (LoadedDeparture departure : plan.absentDepartures) {
             DepartureRecord record = plan.resolution.getRecordWithIgnoredTimes(departure);
             updates.put(
@@ -61,8 +73,12 @@ final class RetireTimeUpdater {
         if (updates.isEmpty()) {
             return;
         }
+        List<LocalDate> dates = updates.keySet().stream()
+                .map(DepartureId::getServiceDate)
+                .sorted()
+                .toList();
         Pipeline.run(
-                reader.listWithNeighbors(timetable.comparedDates()).stream()
+                reader.listDepartures(new DateRange(dates.getFirst(), dates.getLast())).stream()
                         .filter(summary -> updates.containsKey(summary.id())),
                 Pipeline.MANIFEST_WINDOW,
                 summary -> {

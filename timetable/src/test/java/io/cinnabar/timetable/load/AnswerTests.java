@@ -132,6 +132,28 @@ class AnswerTests extends ImportTestBase {
     }
 
     @ParameterizedTest
+    @CsvSource({"'', '', 1", "'', north, 0", "south, north, 0"})
+    void postponesTheRetireTimeOfAnIgnoredDepartureOfAnyDateAndFeed(
+            String firstName, String secondName, int dayOffset) {
+        LoadOptions.Policy stop = LoadOptions.Policy.STOP;
+        LoadOptions options = new LoadOptions(secondName, stop, stop, false);
+        String trip = "v 900 A=14:00 B=15:00";
+        harness.retireAfter = Duration.ofMinutes(10);
+        load(new LoadOptions(firstName, stop, stop, false), "t 412 A=8:00 B=9:00");
+        sell("412", "A", "B");
+        selectEdition(dayOffset);
+        Question question =
+                harness.compare(options, trip).getReport().questions().getFirst();
+        harness.setDecisions(",412,,ignore,," + question.questionId());
+        load(options, trip);
+        harness.setDecisions();
+
+        assertRepeatSendsNothing(options, trip);
+        assertThat(harness.getDefinition(createId("412")).retireTime())
+                .hasToString(DATE.plusDays(dayOffset) + "T15:10:00Z");
+    }
+
+    @ParameterizedTest
     @CsvSource({"8:00 B=9:00, 08:00", "10:00 B=11:00, 10:00"})
     void keepsItsTrainAfterAnAnswerIgnoresAnotherTrip(String times, String expectedTime) {
         String[] trips = {"t 412 A=" + times, "u 200 B=12:00 C=13:00"};
