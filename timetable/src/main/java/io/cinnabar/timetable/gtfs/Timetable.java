@@ -11,6 +11,7 @@ import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -68,13 +69,14 @@ public record Timetable(
         return CoupledTrains.findPairs(trains, this::isEitherImported);
     }
 
-    /** The same for the selected trains, which need no equal time on their common section. */
-    public List<List<Train>> listNearPairs(Predicate<Train> isSelected) {
+    /** The same for the selected pairs of the selected trains, which need no equal time on their common section. */
+    public List<List<Train>> listNearPairs(Predicate<Train> isSelected, BiPredicate<Train, Train> isPairSelected) {
         return CoupledTrains.findPairs(
                 trains.stream().filter(isSelected).toList(),
                 PossibleDuplicates.MIN_NUMBER_REUSE_SECONDS,
-                (first, second) ->
-                        isEitherImported(first, second) && !first.getTripId().equals(second.getTripId()),
+                (first, second) -> isEitherImported(first, second)
+                        && !first.getTripId().equals(second.getTripId())
+                        && isPairSelected.test(first, second),
                 Alignment::hasCommonSection);
     }
 

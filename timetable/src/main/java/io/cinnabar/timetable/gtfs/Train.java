@@ -60,6 +60,11 @@ public final class Train {
         return itinerary;
     }
 
+    /** Returns the calls of its trip with the feed's local times, which are equal on all dates. */
+    public Itinerary getUndatedItinerary() {
+        return new Itinerary(run.shiftSeconds(), run.calls());
+    }
+
     public String getTripId() {
         return run.tripId();
     }

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  *
  * @param flags the values of the flags that every import needs, by name
  * @param mergingRows the rows of {@code --train-names} that have merged trips, each with the last date to which it applies
- * @param mergedKeys the hashes of the keys and trip ids of those trips, each with the last date of its merge
+ * @param mergedKeys the hashes of the keys, trip ids and calls of those trips, each with the last date of its merge
  * @param coupledPairs the hashes of the overlap questions whose answer was {@code coupled}
  */
 public record FeedRecord(

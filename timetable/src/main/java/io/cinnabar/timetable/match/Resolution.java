@@ -15,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,7 +29,7 @@ public final class Resolution {
     private final AssignedNames rows;
     private final List<LoadedDeparture> departures;
     private final List<Overlap> feedOverlaps;
-    private final Map<Long, LocalDate> mergedKeys;
+    private final MergeHistory mergeHistory;
     private final Set<Long> coupledPairs;
     private final Set<FeedRecord.IgnoredTrain> ignoredTrains;
     private final Map<Train, LoadedDeparture> answeredMatches = new HashMap<>();
@@ -61,11 +60,9 @@ public final class Resolution {
         this.scope = scope;
         this.departures = departures;
         rows = scope.timetable().settings().assignedNames();
-        mergedKeys = new HashMap<>(record.mergedKeys());
-        scope.timetable().trains().forEach(this::recordMergedKeys);
+        mergeHistory = new MergeHistory(scope.timetable(), record.mergedKeys());
         feedOverlaps = Stream.concat(
-                        scope.timetable().listOverlaps().stream(),
-                        scope.timetable().listNearPairs(this::wasMerged).stream())
+                        scope.timetable().listOverlaps().stream(), mergeHistory.listFormerlyMergedPairs().stream())
                 .map(Overlap::createForTrains)
                 .toList();
         coupledPairs = new HashSet<>(record.coupledPairs());
@@ -136,25 +133,7 @@ public final class Resolution {
     }
 
     public Map<Long, LocalDate> getMergedKeys() {
-        return mergedKeys;
-    }
-
-    private boolean wasMerged(Train train) {
-        return !mergedKeys.isEmpty()
-                && (mergedKeys.containsKey(TrainHashes.hashKey(train))
-                        || mergedKeys.containsKey(TrainHashes.hashTripId(train.getTripId())));
-    }
-
-    /** A key that all merged trips have can be that of a line, whose other trains were not merged. */
-    private void recordMergedKeys(Train train) {
-        for (Train trip : train.listTripsMergedByRows()) {
-            boolean hasOwnKey = train.listTripsMergedByRows().stream()
-                    .anyMatch(other -> !other.getNumberKey().equals(trip.getNumberKey()));
-            long tripHash = TrainHashes.hashTripId(trip.getTripId());
-            for (long hash : List.of(tripHash, hasOwnKey ? TrainHashes.hashKey(trip) : tripHash)) {
-                mergedKeys.merge(hash, train.getDate(), BinaryOperator.maxBy(LocalDate::compareTo));
-            }
-        }
+        return mergeHistory.getMergedKeys();
     }
 
     /** A departure whose own train an answer about another has ignored stays too, unless that match is uncertain. */

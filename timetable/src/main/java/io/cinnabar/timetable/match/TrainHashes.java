@@ -36,14 +36,23 @@ public final class TrainHashes {
     static long hashCalls(Itinerary itinerary) {
         HashStream64 stream = Hashing.komihash5_0().hashStream();
         for (Call call : itinerary.calls()) {
-            stream.putString(
-                            call.station().name().isEmpty()
-                                    ? call.station().code()
-                                    : call.station().name())
+            stream.putString(getStationLabel(call))
                     .putLong(call.hasTime() ? itinerary.originSeconds() + call.arrivalSeconds() : 0)
                     .putLong(call.hasTime() ? itinerary.originSeconds() + call.departureSeconds() : 0);
         }
         return stream.getAsLong();
+    }
+
+    static long hashStationSequence(Itinerary itinerary) {
+        HashStream64 stream = Hashing.komihash5_0().hashStream();
+        itinerary.calls().forEach(call -> stream.putString(getStationLabel(call)));
+        return stream.getAsLong();
+    }
+
+    private static String getStationLabel(Call call) {
+        return call.station().name().isEmpty()
+                ? call.station().code()
+                : call.station().name();
     }
 
     static long hashRun(long key, Itinerary itinerary) {

@@ -70,11 +70,15 @@ class OmittedInputTests extends ImportTestBase {
     @CsvSource({
         "'', p 100, q 200 B=8:32 C=9:02",
         "'', p 100, q 200 B=8:40 C=9:10",
+        "'', p -, q - B=8:32 C=9:02",
+        "'', p 110, q 210 B=8:34 C=9:04",
+        "2030-03-04, p 110, q 210 B=8:40 C=9:10",
         "2030-03-04, t 100, u 200 B=8:40 C=9:10",
         "2030-03-04, t 110, u 210 B=8:40 C=9:10",
         "2030-03-04, p 100, u 210 B=8:31 C=9:01"
     })
-    void asksAboutUnmergedTripsWhoseKeysOrTripIdsRowsHaveMerged(String rowDate, String firstTrip, String secondTrip) {
+    void asksAboutUnmergedTripsWhoseKeysTripIdsOrCallsRowsHaveMerged(
+            String rowDate, String firstTrip, String secondTrip) {
         harness.setDecisions("t,100," + rowDate, "u,100," + rowDate);
         load(LISTINGS);
         selectEdition(6);
@@ -104,7 +108,13 @@ class OmittedInputTests extends ImportTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"n 300 A=8:10 B=8:40", "w 100 A=10:00 B=10:30", "x 200 B=14:30 C=15:00"})
+    @ValueSource(
+            strings = {
+                "n 300 A=8:10 B=8:40",
+                "w 100 A=10:00 B=10:30",
+                "x 200 B=14:30 C=15:00",
+                "y 400 B=8:40 C=9:10 D=9:40"
+            })
     void asksNothingAboutOtherTrainsBesideAMergedOne(String otherTrip) {
         harness.setDecisions("t,100", "u,100");
         load(LISTINGS);
