@@ -45,3 +45,12 @@ The author of that change also wrote these.
 | [retry-known-k7-full-disk](retry-known-k7-full-disk.diff) | It waited until opening the sales was refused, which cannot add to the state and is now accepted. It asks `/readyz/sales` instead, and repeats the same sales. |
 | [storage-unreadable-log-sector-crash-loop](storage-unreadable-log-sector-crash-loop.diff) | Log files are larger and there is one more spare, so it writes four times the log, and requires the same distance from the end. |
 | [recovery-crash-loop-blocks-repair](recovery-crash-loop-blocks-repair.diff) | Its details now stay in an adopted log file, so it flips the same bit there. |
+
+## Since fingerprints have 64 bits, and a start can wait as a standby
+
+A model that wrote neither change made and ran these.
+
+| Diff | Why the copy is as strict |
+|---|---|
+| [client-forged-keyed-result](client-forged-keyed-result.diff) | `forBooking` takes a booking id and a fingerprint with an extension, so the client forges both halves. The admin gets 422. A rejection that is stored under that fingerprint does answer the admin, with 409, so the fingerprint matches and the role check causes the 422. |
+| [environment-lock-file-deleted](environment-lock-file-deleted.diff) | Its second start had `/dev/null` as its input. `--exit-with-parent` now watches the input before the lock is taken, as a standby needs, so that process exited with 0 before it tried the lock. The copy keeps the input open. It damages the log on 23706a1, and all ten starts are refused on bd396e42 and now. |
