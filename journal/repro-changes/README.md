@@ -45,6 +45,7 @@ The author of that change also wrote these.
 | [retry-known-k7-full-disk](retry-known-k7-full-disk.diff) | It waited until opening the sales was refused, which cannot add to the state and is now accepted. It asks `/readyz/sales` instead, and repeats the same sales. |
 | [storage-unreadable-log-sector-crash-loop](storage-unreadable-log-sector-crash-loop.diff) | Log files are larger and there is one more spare, so it writes four times the log, and requires the same distance from the end. |
 | [recovery-crash-loop-blocks-repair](recovery-crash-loop-blocks-repair.diff) | Its details now stay in an adopted log file, so it flips the same bit there. |
+| [storage-purge-deadlocks-small-disk](storage-purge-deadlocks-small-disk.diff) | A short disk now stores a checkpoint at once, so it was no longer full when the purge was due. The copy pauses the replica from the filling until then, and also requires the purge to end. It shows the bug on 0.1, with the same free space, and passes on 0.2.0. Another model than that author wrote it. |
 
 ## Since fingerprints have 64 bits, and a start can wait as a standby
 
