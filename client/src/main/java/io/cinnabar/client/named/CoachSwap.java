@@ -32,7 +32,8 @@ import java.util.stream.IntStream;
 
 /**
  * The plan for one swap of a departure's coaches. A line keeps its seats if all their labels remain with their class and
- * kind. Any other line gets new seats as a whole, so that its party stays together.
+ * kind. Any other line gets new seats as a whole, so that its party stays together. If that leaves a line without seats, a
+ * second plan replaces only the lost seats, in boarding order.
  */
 final class CoachSwap {
     private record BookingLine(Booking booking, BookedLine line) {}
@@ -44,7 +45,6 @@ final class CoachSwap {
     private final DepartureView view;
     private final List<Coach> oldCoaches;
     private final DepartureDefinition definition;
-    private final SeatPlan plan;
     private final Map<Seat, Seat> keptSeats = new HashMap<>();
     private final Set<Seat> blockedSeats = new HashSet<>();
 
@@ -55,7 +55,6 @@ final class CoachSwap {
         DepartureDefinition old = view.getDefinition();
         oldCoaches = old.coaches();
         definition = new DepartureDefinition(old.id(), old.stops(), coaches, old.salesCloseTime(), old.retireTime());
-        plan = new SeatPlan(definition);
     }
 
     /** A concurrent change is rejected with {@code DEFINITION_CHANGED}. */
@@ -85,7 +84,6 @@ final class CoachSwap {
                 }
             }
         }
-        plan.setTaken(List.copyOf(blockedSeats), 0, definition.stops().size() - 1, true);
     }
 
     /** Returns the lines that need other seats. Purchased ones choose first, then larger parties, then longer journeys. */
@@ -93,9 +91,7 @@ final class CoachSwap {
         List<BookingLine> affected = new ArrayList<>();
         for (Booking booking : bookings) {
             for (BookedLine line : booking.lines()) {
-                List<Seat> seats = listKeptSeats(line);
-                plan.setTaken(seats, line.fromStop(), line.toStop(), true);
-                if (seats.size() < line.seats().size()) {
+                if (!keptSeats.keySet().containsAll(line.seats())) {
                     affected.add(new BookingLine(booking, line));
                 }
             }
@@ -103,28 +99,73 @@ final class CoachSwap {
         affected.sort(Comparator.comparing((BookingLine item) -> item.booking.status() == BookingStatus.HELD)
                 .thenComparingInt(item -> -item.line.seats().size())
                 .thenComparingInt(item -> item.line.fromStop() - item.line.toStop()));
-        affected.forEach(this::reseatLine);
+        SeatPlan plan = createPlan(bookings);
+        affected.forEach(item -> reseatLine(plan, item));
+        if (assignedSeats.size() < affected.size()) {
+            assignedSeats.putAll(planInBoardingOrder(createPlan(bookings), affected));
+        }
         return affected;
     }
 
-    private void reseatLine(BookingLine item) {
+    /** Returns a plan in which the blocked seats and the seats that {@code bookings} keep are taken. */
+    private SeatPlan createPlan(List<Booking> bookings) {
+        SeatPlan plan = new SeatPlan(definition);
+        plan.setTaken(List.copyOf(blockedSeats), 0, definition.stops().size() - 1, true);
+        bookings.stream()
+                .flatMap(booking -> booking.lines().stream())
+                .forEach(line -> plan.setTaken(listKeptSeats(line), line.fromStop(), line.toStop(), true));
+        return plan;
+    }
+
+    /**
+     * Returns the seats of all {@code affected} lines, or an empty map. This order is optimal for interval coloring: it
+     * succeeds if no leg has more lost seats of a class than there are seats that are free on every leg.
+     */
+    private Map<BookingLine, List<Seat>> planInBoardingOrder(SeatPlan plan, List<BookingLine> affected) {
+        Map<BookingLine, List<Seat>> seatsByLine = new HashMap<>();
+        for (BookingLine item : affected.stream()
+                .sorted(Comparator.comparingInt(other -> other.line.fromStop()))
+                .toList()) {
+            List<Seat> lostSeats = item.line.seats().stream()
+                    .filter(seat -> !keptSeats.containsKey(seat) || blockedSeats.contains(keptSeats.get(seat)))
+                    .toList();
+            Map<Seat, Seat> replacements = takeReplacements(plan, item.line, lostSeats);
+            if (replacements.size() < lostSeats.size()) {
+                return Map.of();
+            }
+            seatsByLine.put(
+                    item,
+                    item.line.seats().stream()
+                            .map(seat -> requireNonNull(replacements.getOrDefault(seat, keptSeats.get(seat))))
+                            .toList());
+        }
+        return seatsByLine;
+    }
+
+    private void reseatLine(SeatPlan plan, BookingLine item) {
         BookedLine line = item.line;
         List<Seat> ownSeats = listKeptSeats(line).stream()
                 .filter(seat -> !blockedSeats.contains(seat))
                 .toList();
         plan.setTaken(ownSeats, line.fromStop(), line.toStop(), false);
-        // A passenger is known only by the index of the seat in the line, so each index keeps its class.
-        Map<Seat, Seat> replacements = new HashMap<>();
-        SeatPlan.groupSeats(line.seats(), oldCoaches).forEach((model, oldSeats) -> {
-            List<Seat> newSeats = plan.takeSeats(line.fromStop(), line.toStop(), model, oldSeats.size());
-            IntStream.range(0, newSeats.size())
-                    .forEach(index -> replacements.put(oldSeats.get(index), newSeats.get(index)));
-        });
+        Map<Seat, Seat> replacements = takeReplacements(plan, line, line.seats());
         if (replacements.size() == line.seats().size()) {
             assignedSeats.put(item, line.seats().stream().map(replacements::get).toList());
         } else {
             plan.setTaken(List.copyOf(replacements.values()), line.fromStop(), line.toStop(), false);
         }
+    }
+
+    /** Returns the new seat of each of {@code seats} whose class has enough free seats on the legs of {@code line}. */
+    private Map<Seat, Seat> takeReplacements(SeatPlan plan, BookedLine line, List<Seat> seats) {
+        // A passenger is known only by the index of the seat in the line, so each index keeps its class.
+        Map<Seat, Seat> replacements = new HashMap<>();
+        SeatPlan.groupSeats(seats, oldCoaches).forEach((model, oldSeats) -> {
+            List<Seat> newSeats = plan.takeSeats(line.fromStop(), line.toStop(), model, oldSeats.size());
+            IntStream.range(0, newSeats.size())
+                    .forEach(index -> replacements.put(oldSeats.get(index), newSeats.get(index)));
+        });
+        return replacements;
     }
 
     private List<Seat> listKeptSeats(BookedLine line) {

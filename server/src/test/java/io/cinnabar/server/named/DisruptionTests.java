@@ -7,6 +7,7 @@ import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.named.Disruptions;
 import io.cinnabar.client.named.NamedBooking;
 import io.cinnabar.client.named.NamedLine;
+import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.ReaccommodationReport;
 import io.cinnabar.protocol.Operation;
@@ -22,12 +23,14 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.Stop;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -216,6 +219,42 @@ class DisruptionTests extends NamedInventoryTestBase {
         assertThat(swap(coach).applied()).isTrue();
         assertThat(formatLine(family)).isEqualTo("1 ZH-BN C/1 C/2 C/3");
         assertThat(formatLine(couple)).isEqualTo("2 ZH-BN A/1 A/2");
+    }
+
+    @Test
+    void swapOfAFullCoachForOneOfEqualSizePlacesEveryBooking() {
+        List<Stop> stops = IntStream.range(0, 8)
+                .mapToObj(index -> new Stop("S" + index, "Stop " + index))
+                .toList();
+        for (int seed = 0; seed < 20; seed++) {
+            Random random = new Random(seed);
+            DepartureId departure = new DepartureId("full" + seed, DATE);
+            load(departure.getTrain(), stops, List.of(createCoach("A", "second", 5), createCoach("B", "second", 9)));
+            for (int count = 0; count < 80; count++) {
+                int fromStop = random.nextInt(7);
+                int toStop = random.nextInt(fromStop + 1, Math.min(fromStop + 4, 8));
+                buy(
+                        first,
+                        UUID.randomUUID(),
+                        new NamedLineRequest(
+                                departure.getTrain(),
+                                DATE,
+                                "S" + fromStop,
+                                "S" + toStop,
+                                null,
+                                null,
+                                random.nextInt(1, 4)));
+            }
+
+            ReaccommodationReport report = disruptions
+                    .swapCoaches(
+                            departure, List.of(createCoach("A", "second", 5), createCoach("C", "second", 9)), false)
+                    .join()
+                    .requireValue();
+
+            assertThat(report.unplaced()).as("seed=%d", seed).isEmpty();
+            assertThat(report.moved()).as("seed=%d", seed).isNotEmpty();
+        }
     }
 
     private void runBefore(Class<?> operationClass, Runnable action) {
