@@ -245,6 +245,10 @@ final class ImportPlan {
                         || merge.keptFields().contains(Field.COACHES))) {
             return "it loses its first or last stop, so its closed sales, cancellation or coaches would not apply to that section; undo the change, or pass --overwrite-manual";
         }
+        if (loaded.getState().cancellation().stopIndexes().stream()
+                .anyMatch(index -> mapping.getNewIndexes().get(index) < 0)) {
+            return "it loses a cancelled stop, which a later edition would return to sale; reinstate the stop, or pass --overwrite-manual";
+        }
         return null;
     }
 

@@ -5,6 +5,7 @@ import static io.cinnabar.timetable.load.ImportHarness.DATE;
 import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -65,6 +66,17 @@ class ManualChangeTests extends ImportTestBase {
         assertOnSale();
         loadAfterAccepting(OVERWRITE, trips);
         assertOnSale("t2 AB 12:05");
+    }
+
+    @Test
+    void asksBeforeRemovingACancelledStop() {
+        String expressTrip = "t1 412 A=8:00 C=10:00";
+        load(WHOLE_TRIP);
+        harness.execute(new Command.SetCancelled(
+                createId("412"), new Cancellation(false, List.of(1)), true, DepartureDefinition.ANY_HASH));
+        assertThat(assertRefused(DEFAULTS, Kind.MANUAL, expressTrip)).contains("loses a cancelled stop");
+        load(OVERWRITE, expressTrip);
+        assertOnSale("412 AC 08:00");
     }
 
     @Test
