@@ -1,7 +1,7 @@
 # A swap for a coach of equal size was refused
 
 **Symptom.** A train with one coach of 40 seats and 8 stops was 96% full. `swap-coaches` with the same layout under another label
-listed a booking as unplaced, and changed nothing. Two of twelve random trains did so; none below 95%.
+listed a booking as unplaced, and changed nothing. Of 24 runs on random trains 70 to 97% full, five did so, one at 71%; with the fix, none.
 
 **Cause.** The plan places large parties and long journeys first, which fragments the free legs of the seats.
 
