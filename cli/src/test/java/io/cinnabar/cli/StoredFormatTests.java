@@ -1,11 +1,15 @@
 package io.cinnabar.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.backup.BackupProgress;
+import io.cinnabar.backup.BackupReader;
 import io.cinnabar.backup.OnlineBackup;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.client.feed.CursorException;
+import io.cinnabar.client.feed.EventFeed;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.inventory.InventoryStateMachine;
@@ -13,8 +17,10 @@ import io.cinnabar.localcluster.Directories;
 import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.migration.ConvertingBackupReader;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.events.EventCursor;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaReplacer;
+import io.cinnabar.storage.LogPoint;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -74,6 +80,31 @@ class StoredFormatTests {
 
         assertThatThrownBy(() -> ConvertingBackupReader.verify(backup, NO_PROGRESS))
                 .hasMessageContaining("version=99");
+    }
+
+    @Test
+    void feedHasAGapForReplayedSalesThatRecordedNoEvents() throws IOException {
+        Path directory = unpack(FIXTURE_DIRECTORY.resolve("0.2.0.zip"));
+        ReplicaReplacer.replace(
+                directory, 1, EmbeddedCluster.findFreeAddresses(1).getFirst(), root.resolve("unused"));
+        LogPoint checkpoint =
+                BackupReader.verify(directory.resolve("backup"), NO_PROGRESS).point();
+        EventCursor beforeLoggedSales = EventCursor.createAfterEntry(checkpoint.index(), checkpoint.logTime());
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create).startAll();
+                CinnabarClient client = cluster.connect()) {
+            SoldSeats.sell(client, LOGGED_COUNT, LOGGED_COUNT + 4);
+            EventFeed feed = new EventFeed(client);
+
+            assertThatThrownBy(() ->
+                            feed.readPage(beforeLoggedSales, 100, Duration.ZERO).join())
+                    .hasCauseInstanceOf(CursorException.class)
+                    .hasMessageContaining("no longer retained");
+            assertThat(feed.readPage(feed.findOldestCursor().join(), 100, Duration.ZERO)
+                            .join()
+                            .events())
+                    .filteredOn(event -> event.type().isAboutBooking())
+                    .hasSize(4);
+        }
     }
 
     private void assertOpens(Path fixture) throws IOException {

@@ -45,6 +45,10 @@ final class EntryEncoder {
     boolean writeEntries(List<AppliedEntry> entries) {
         EventCursor storedEnd = EventCursor.ORIGIN;
         for (AppliedEntry entry : entries) {
+            if (!entry.events().isRecorded()) {
+                // The gap tells a consumer that changes are missing; an entry without events would hide them.
+                continue;
+            }
             if (!entry.start().equals(builder.getEnd())) {
                 // A replay emits again what the files may have.
                 if (storedEnd.isBefore(entry.getEnd())) {

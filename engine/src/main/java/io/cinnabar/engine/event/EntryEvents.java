@@ -15,6 +15,9 @@ public final class EntryEvents {
 
     public static final EntryEvents NONE = new EntryEvents(List.of(), 0, CallerRuns.NONE);
 
+    /** Is for an entry whose format version records no events, although it may have changed the state. */
+    public static final EntryEvents UNRECORDED = new EntryEvents(List.of(), 0, CallerRuns.NONE);
+
     // An item of a buffer is: u16 index of the operation, i32 length << 1 | has key, i64 key if it has one, the bytes.
     private static final int FIELDS_OFFSET = Short.BYTES;
     private static final int HEADER_BYTES = FIELDS_OFFSET + Integer.BYTES;
@@ -37,6 +40,11 @@ public final class EntryEvents {
             buffer.writeLong(key);
         }
         buffer.writeBytes(content.getArray(), 0, content.getLength());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Only its identity distinguishes UNRECORDED from NONE.
+    public boolean isRecorded() {
+        return this != UNRECORDED;
     }
 
     /** Returns the memory of the buffers, which is 0 if there are no events. */

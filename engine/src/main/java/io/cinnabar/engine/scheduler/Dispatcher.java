@@ -237,7 +237,7 @@ public final class Dispatcher {
         dispatchedPoint = batch.point;
         UnappliedEntry entry = new UnappliedEntry(batch.point);
         unappliedEntries.add(entry);
-        EventPipeline.PendingEntry pendingEvents = events.addEntry(batch.point);
+        EventPipeline.PendingEntry pendingEvents = events.addBatch(batch);
         entryBytes += batch.getByteCount();
         batch.completionCallback = () -> {
             entryBytes -= batch.getByteCount();

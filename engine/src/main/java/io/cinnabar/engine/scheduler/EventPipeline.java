@@ -1,5 +1,6 @@
 package io.cinnabar.engine.scheduler;
 
+import io.cinnabar.engine.EngineRules;
 import io.cinnabar.engine.event.EntryEvents;
 import io.cinnabar.engine.event.EventStore;
 import io.cinnabar.engine.partition.State;
@@ -11,10 +12,11 @@ final class EventPipeline {
     /** A dispatched entry. */
     static final class PendingEntry {
         private final LogPoint point;
-        private EntryEvents events = EntryEvents.NONE;
+        private EntryEvents events;
 
-        private PendingEntry(LogPoint point) {
+        private PendingEntry(LogPoint point, EntryEvents events) {
             this.point = point;
+            this.events = events;
         }
     }
 
@@ -22,6 +24,9 @@ final class EventPipeline {
     private final State state;
     private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private long pendingBytes;
+
+    /** Follows the last entry with a format version, so that the entries of earlier versions leave a single gap. */
+    private boolean recordsEvents = true;
 
     EventPipeline(EventStore store, State state) {
         this.store = store;
@@ -37,15 +42,22 @@ final class EventPipeline {
         return store;
     }
 
+    PendingEntry addBatch(Batch batch) {
+        recordsEvents = EngineRules.forVersion(batch.formatVersion).recordsEvents();
+        return addEntry(batch.point);
+    }
+
     PendingEntry addEntry(LogPoint point) {
-        PendingEntry entry = new PendingEntry(point);
+        PendingEntry entry = new PendingEntry(point, recordsEvents ? EntryEvents.NONE : EntryEvents.UNRECORDED);
         pendingEntries.add(entry);
         return entry;
     }
 
     void completeEntry(PendingEntry entry, Batch batch) {
-        entry.events = batch.output.collectEvents(batch.getCallers());
-        pendingBytes += entry.events.getByteCount();
+        if (entry.events.isRecorded()) {
+            entry.events = batch.output.collectEvents(batch.getCallers());
+            pendingBytes += entry.events.getByteCount();
+        }
     }
 
     void advance(long appliedIndex) {
