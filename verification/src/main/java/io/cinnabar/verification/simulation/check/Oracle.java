@@ -12,6 +12,7 @@ import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.ScanPage;
 import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.protocol.events.EventCursor;
 import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingScan;
 import io.cinnabar.protocol.inventory.Command;
@@ -42,7 +43,8 @@ public final class Oracle implements AutoCloseable {
     private final List<TrackedRead> openReads = new ArrayList<>();
     private final ByteWriter result = new ByteWriter();
     private Consumer<LogEntry> commitListener = _ -> {};
-    private boolean hasOnlyEventFormats = true;
+    private boolean recordsEvents = true;
+    private EventCursor unrecordedEnd = EventCursor.ORIGIN;
     private long position;
     private int formatVersion;
 
@@ -143,7 +145,12 @@ public final class Oracle implements AutoCloseable {
 
     /** Returns whether every entry has a format that emits events. */
     public boolean hasOnlyEventFormats() {
-        return hasOnlyEventFormats;
+        return unrecordedEnd.equals(EventCursor.ORIGIN);
+    }
+
+    /** Returns the end of the feed's gap for entries of formats without events, or the origin if there is none. */
+    public EventCursor getUnrecordedEnd() {
+        return unrecordedEnd;
     }
 
     /** Returns the rows of an export. */
@@ -191,6 +198,12 @@ public final class Oracle implements AutoCloseable {
 
     private void followFormatVersion(LogEntry entry) {
         int version = EntryFormats.getVersion(entry);
+        if (version != EntryFormats.NO_VERSION) {
+            recordsEvents = EngineRules.forVersion(version).recordsEvents();
+        }
+        if (!recordsEvents) {
+            unrecordedEnd = EventCursor.createAfterEntry(entry.index(), entry.logTime());
+        }
         if (version == EntryFormats.NO_VERSION) {
             return;
         }
@@ -199,7 +212,6 @@ public final class Oracle implements AutoCloseable {
                     "entry %s has formatVersion=%d, after one with %d", describe(entry), version, formatVersion);
         }
         formatVersion = version;
-        hasOnlyEventFormats &= EngineRules.forVersion(version).recordsEvents();
         engine.setFormatVersion(version);
     }
 

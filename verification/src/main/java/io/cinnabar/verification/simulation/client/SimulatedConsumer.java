@@ -133,6 +133,12 @@ public final class SimulatedConsumer {
     }
 
     private void handleResult(SimulatedMachine machine, EventRead read, long startIndex, EventReadResult result) {
+        EventCursor unrecordedEnd = context.oracle().getUnrecordedEnd();
+        if (result.status() == Status.EXPIRED && read.cursor().isBefore(unrecordedEnd)) {
+            // As a consumer would from an export, it continues after the entries that recorded no events.
+            cursor = unrecordedEnd;
+            return;
+        }
         isExpired = result.status() == Status.EXPIRED;
         boolean isValid = switch (result.status()) {
             case MORE -> read.cursor().isBefore(result.block().getEnd());
