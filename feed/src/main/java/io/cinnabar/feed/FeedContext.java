@@ -22,6 +22,9 @@ final class FeedContext {
     @Nullable
     EventCursor writtenCursor;
 
+    /** The end of the current engine's last entry whose format records no events. The feed starts there at the earliest. */
+    EventCursor unrecordedEnd = EventCursor.ORIGIN;
+
     FeedContext(ReplicaEnvironment environment, FeedSettings settings) {
         this.environment = environment;
         this.settings = settings;

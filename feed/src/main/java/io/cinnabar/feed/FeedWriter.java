@@ -92,6 +92,7 @@ final class FeedWriter {
         progressListener = newProgressListener;
         generation++;
         appendedCursor = cursor;
+        context.unrecordedEnd = EventCursor.ORIGIN;
         context.writtenCursor = null;
         demandedIndex = cursor.index();
         demandedDurableIndex = cursor.index();
@@ -102,6 +103,9 @@ final class FeedWriter {
     void appendEntry(long logTime, EntryEvents events) {
         AppliedEntry entry = new AppliedEntry(appendedCursor, logTime, events);
         appendedCursor = entry.getEnd();
+        if (!events.isRecorded()) {
+            context.unrecordedEnd = appendedCursor;
+        }
         if (generation != divergedGeneration) {
             queuedEntries.add(entry);
             queuedBytes += ENTRY_BYTES + events.getByteCount();
