@@ -121,7 +121,7 @@ class DashboardTests {
             assertThat(browser.evaluateScript(readCells).asString()).isEqualTo("0%,100%,100%,100%");
 
             setFirstStatus(createRecovering("transfer", 0, 5000));
-            browser.waitForText("#recoveries", "0 log entries to apply; .* left, about 12 s");
+            browser.waitForText("#recoveries", "transfer, 0 log entries to apply; .* left, about 12 s");
             assertThat(browser.evaluateScript("document.querySelector('progress').position")
                             .asDouble())
                     .isEqualTo(0.25);
