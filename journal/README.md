@@ -103,6 +103,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Confirming a revoked token](token-revocation.md)
 - [Disruptions](disruptions.md)
 - [An importer that stores facts and asks two questions](import-facts-and-questions.md)
+- [The standard workload over HTTPS](http-peak.md)
 
 ## Verification and measurement
 
