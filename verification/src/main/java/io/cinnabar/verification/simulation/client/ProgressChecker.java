@@ -13,6 +13,7 @@ import io.cinnabar.verification.simulation.cluster.SimulationContext;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Checks that a cluster without faults becomes fully healthy. */
@@ -20,6 +21,10 @@ public final class ProgressChecker {
     public static final long TIMEOUT_NANOS = 60 * EventQueue.SECOND;
 
     private static final int MIN_COMMIT_COUNT = 10;
+
+    /** The replicas' tolerance of 10 s, less a margin for the delay of a reading. */
+    private static final long AGREEMENT_MILLIS = 8_000;
+
     private static final long BACKLOG_POLL_NANOS = 2 * EventQueue.SECOND;
     private static final long POLL_NANOS = 50 * EventQueue.MILLISECOND;
     private static final long RETRY_NANOS = EventQueue.SECOND;
@@ -31,10 +36,10 @@ public final class ProgressChecker {
     private final long endNanos;
 
     private final long retryNanos;
-    private final boolean mayCorrectClocks;
+    private final List<SimulatedMachine> intactMachines;
 
     private ProgressChecker(SimulatedCluster cluster, List<SimulatedMachine> machines, long retryNanos) {
-        mayCorrectClocks = machines.size() < cluster.getMachines().size();
+        intactMachines = machines;
         this.retryNanos = retryNanos;
         this.cluster = cluster;
         context = cluster.getContext();
@@ -143,10 +148,22 @@ public final class ProgressChecker {
 
     /** Does what the status asks of the operator. A cluster without a failed replica must need no correction. */
     private void correctClocksIfRequested(SimulatedMachine machine) {
-        if (mayCorrectClocks
+        if (intactMachines.size() < cluster.getMachines().size()
+                && !hasAgreeingMajority()
                 && machine.isResponsive()
                 && machine.getStatus().health().sales() == SalesState.CLOCK_UNSYNCHRONIZED) {
             cluster.getMachines().forEach(member -> member.setWallOffsetMillis(0));
         }
+    }
+
+    /** Returns whether the intact replicas include a majority whose wall clocks agree, which must end a refusal by itself. */
+    private boolean hasAgreeingMajority() {
+        long[] wallMillis = intactMachines.stream()
+                .mapToLong(SimulatedMachine::getWallMillis)
+                .sorted()
+                .toArray();
+        int lastOffset = cluster.getMachines().size() / 2;
+        return IntStream.range(lastOffset, wallMillis.length)
+                .anyMatch(index -> wallMillis[index] - wallMillis[index - lastOffset] <= AGREEMENT_MILLIS);
     }
 }

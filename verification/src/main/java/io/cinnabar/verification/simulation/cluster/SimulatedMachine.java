@@ -220,7 +220,7 @@ public final class SimulatedMachine {
         ReplicaStorage.forceVoting(disk, identity, getWallMillis());
     }
 
-    private long getWallMillis() {
+    public long getWallMillis() {
         return START_WALL_MILLIS + wallOffsetMillis + context.events().getNanos() / EventQueue.MILLISECOND;
     }
 
