@@ -25,11 +25,13 @@ public final class Topology {
     private final int replicaId;
     private final Site[] sites;
     private final Stage[] stages;
+    private final int[] roundTripMillis;
 
     public Topology(int replicaId, int replicaCount, Site ownSite) {
         this.replicaId = replicaId;
         sites = new Site[replicaCount];
         stages = new Stage[replicaCount];
+        roundTripMillis = new int[replicaCount];
         Arrays.fill(sites, Site.NONE);
         Arrays.fill(stages, Stage.SILENT);
         sites[replicaId - 1] = ownSite;
@@ -65,6 +67,16 @@ public final class Topology {
 
     public void setStage(int peerId, Stage stage) {
         stages[peerId - 1] = stage;
+    }
+
+    public void setRoundTripMillis(int peerId, int millis) {
+        roundTripMillis[peerId - 1] = millis;
+    }
+
+    /** Orders peer ids by their round trip, with silent peers last. All are equal in a cluster without sites. */
+    public Comparator<Integer> createDistanceOrder() {
+        return Comparator.comparingInt(
+                peerId -> getStage(peerId) == Stage.SILENT ? Integer.MAX_VALUE : roundTripMillis[peerId - 1]);
     }
 
     /** Is false unless both have a known site. */

@@ -1,6 +1,9 @@
 package io.cinnabar.feed;
 
 import io.cinnabar.protocol.events.EventBlock;
+import io.cinnabar.protocol.events.EventBlockBuilder;
+import io.cinnabar.protocol.events.EventBlockReader;
+import io.cinnabar.protocol.events.EventCursor;
 import io.cinnabar.storage.file.DiskFullException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,30 @@ final class BlockAppender {
         } catch (DiskFullException e) {
             return false;
         }
+    }
+
+    /**
+     * Appends the part of {@code page} up to {@code limit}, as blocks of about {@code blockBytes}, since a read loads whole
+     * blocks. Returns false if the disk is full.
+     */
+    boolean tryAppendPage(EventBlock page, EventCursor limit) {
+        EventBlockBuilder builder = new EventBlockBuilder(page.getStart());
+        for (EventBlockReader reader = page.openReader(); reader.advance(); ) {
+            if (reader.isEntryStart()) {
+                builder.endEntry();
+            }
+            if (reader.isAfter(limit)) {
+                return tryAppend(builder.takeBlock());
+            }
+            if (builder.getLength() >= settings.blockBytes() && !tryAppend(builder.takeBlock())) {
+                return false;
+            }
+            reader.copyTo(builder);
+        }
+        if (page.getEnd().ordinal() == EventCursor.END_OF_ENTRY) {
+            builder.endEntry();
+        }
+        return tryAppend(builder.takeBlock());
     }
 
     void endFile() {

@@ -40,7 +40,7 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
     /** Joins a replica that is starting. */
     public void register(ReplicaRegistry registry) {
         context.core = registry.getCoreExecutor();
-        peers.register(registry.getPeerRouter(), localReads);
+        peers.register(registry.getPeerRouter(), registry.getTopology(), localReads);
         registry.setEventStore(this);
         registry.addTickListener(nowNanos -> tick(nowNanos, registry));
         registry.addCompletenessCheck(gaps::isComplete);

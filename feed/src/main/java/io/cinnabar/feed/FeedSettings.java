@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param retentionMillis events are dropped once they are older than this, in log time
  * @param retentionBytes the oldest events are dropped beyond this size
- * @param blockBytes the size of a write, and of a message between replicas
+ * @param blockBytes the size of a write, and the unit of a page
  * @param maxQueuedBytes the events that may wait for the disk before execution does
  */
 public record FeedSettings(long retentionMillis, long retentionBytes, int blockBytes, long maxQueuedBytes) {

@@ -76,6 +76,7 @@ final class GapFetcher {
                 : null;
         if (gapEnd != null) {
             isRunning = true;
+            peers.sortPeersByDistance();
             peers.read(
                     new EventRead(EventRead.Kind.FILE_START, gapEnd, 0),
                     PEER_TIMEOUT_NANOS,
@@ -121,7 +122,7 @@ final class GapFetcher {
                 return;
             }
             hasFetched = true;
-            context.runInBackground(() -> appender.tryAppend(block), isWritten -> {
+            context.runInBackground(() -> appender.tryAppendPage(block, gapEnd), isWritten -> {
                 if (isWritten && block.getEnd().isBefore(gapEnd)) {
                     delayedStep = () -> fetchPage(block.getEnd(), gapEnd);
                     delayedStepNanos =

@@ -1,6 +1,7 @@
 package io.cinnabar.feed;
 
 import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.events.EventBlock;
 import io.cinnabar.protocol.events.EventRead;
@@ -12,11 +13,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +66,18 @@ final class PeerReads {
     /** A status or a cursor must not wait behind a transfer. */
     private static final int MAX_CONTROL_BYTES = 4096;
 
+    /** Each page costs a round trip, and delays the log's payloads on a link of 1 Gbit/s by 2 ms for each block. */
+    private static final int PAGE_BLOCK_COUNT = 4;
+
     private final ReplicaEnvironment environment;
 
     /** The peer that last had a block is first, and one that has timed out is last. */
     private final SequencedSet<Integer> connectedPeerIds = new LinkedHashSet<>();
+
+    /** The peers that have had no block since they last timed out. */
+    private final Set<Integer> timedOutPeerIds = new HashSet<>();
+
+    private Comparator<Integer> distanceOrder = (_, _) -> 0;
 
     private final Map<Long, Search> searchesByRequestId = new LinkedHashMap<>();
 
@@ -77,16 +89,18 @@ final class PeerReads {
         lastRequestId = environment.incarnation();
     }
 
-    void register(PeerMessageRouter router, LocalReads localReads) {
+    void register(PeerMessageRouter router, Topology topology, LocalReads localReads) {
+        distanceOrder = topology.createDistanceOrder();
         router.addConnectionListener(connectedPeerIds::add);
         router.addDisconnectionListener(peerId -> {
             connectedPeerIds.remove(peerId);
+            timedOutPeerIds.remove(peerId);
             skipPeers(search -> search.peerId == peerId);
         });
         router.registerDecoder(PeerMessageType.EVENT_REQUEST, (peerId, body) -> {
             long requestId = body.readLong();
             EventRead read = EventRead.readBody(body);
-            return () -> localReads.read(read, 1, result -> sendResponse(peerId, requestId, result));
+            return () -> localReads.read(read, PAGE_BLOCK_COUNT, result -> sendResponse(peerId, requestId, result));
         });
         router.registerDecoder(PeerMessageType.EVENT_RESPONSE, (_, body) -> {
             long requestId = body.readLong();
@@ -98,6 +112,15 @@ final class PeerReads {
     /** {@code timeoutNanos} is for each peer. {@code callback} may run before this returns. */
     void read(EventRead read, long timeoutNanos, Consumer<Outcome> callback) {
         askNextPeer(new Search(read, timeoutNanos, connectedPeerIds, callback));
+    }
+
+    /** Makes the next read start at the nearest peer that has not timed out. Equal peers keep their order. */
+    void sortPeersByDistance() {
+        connectedPeerIds.stream()
+                .sorted(Comparator.<Integer, Boolean>comparing(timedOutPeerIds::contains)
+                        .thenComparing(distanceOrder))
+                .toList()
+                .forEach(connectedPeerIds::addLast);
     }
 
     void tick(long nowNanos) {
@@ -113,6 +136,7 @@ final class PeerReads {
         for (Search search : searches) {
             if (connectedPeerIds.contains(search.peerId)) {
                 connectedPeerIds.addLast(search.peerId);
+                timedOutPeerIds.add(search.peerId);
             }
             search.failures.add(Status.UNAVAILABLE);
             askNextPeer(search);
@@ -147,6 +171,7 @@ final class PeerReads {
         }
         if (connectedPeerIds.contains(search.peerId)) {
             connectedPeerIds.addFirst(search.peerId);
+            timedOutPeerIds.remove(search.peerId);
         }
         search.callback.accept(new Outcome(result.block(), search.failures));
     }

@@ -138,7 +138,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
                 environment, topology, settings.recovery(), storage, raft, applier, proposals, core, observer);
         recovery = recoveryDriver.getRecovery();
         repairCount = storage.hasDamagedFile() && !storage.isStaleAndEmpty(environment.getReplicaCount()) ? 1 : 0;
-        registry = new ReplicaRegistry(core, state, this::getCondition, maintenance::isDiskSpaceLow);
+        registry = new ReplicaRegistry(core, state, topology, this::getCondition, maintenance::isDiskSpaceLow);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.cinnabar.replica;
 
+import io.cinnabar.cluster.Topology;
 import io.cinnabar.engine.event.EventStore;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.admin.AdminRequest;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaRegistry {
     private final Executor core;
     private final StateHolder state;
+    private final Topology topology;
     private final Supplier<ReplicaCondition> conditions;
     private final BooleanSupplier lowSpaceCheck;
     private final PeerMessageRouter peerRouter;
@@ -45,9 +47,14 @@ public final class ReplicaRegistry {
     }
 
     ReplicaRegistry(
-            Executor core, StateHolder state, Supplier<ReplicaCondition> conditions, BooleanSupplier lowSpaceCheck) {
+            Executor core,
+            StateHolder state,
+            Topology topology,
+            Supplier<ReplicaCondition> conditions,
+            BooleanSupplier lowSpaceCheck) {
         this.core = core;
         this.state = state;
+        this.topology = topology;
         this.conditions = conditions;
         this.lowSpaceCheck = lowSpaceCheck;
         peerRouter = new PeerMessageRouter(core);
@@ -86,6 +93,10 @@ public final class ReplicaRegistry {
     /** Makes the status report a complete copy only while {@code check} holds. */
     public void addCompletenessCheck(BooleanSupplier check) {
         completenessChecks.add(check);
+    }
+
+    public Topology getTopology() {
+        return topology;
     }
 
     public PeerMessageRouter getPeerRouter() {

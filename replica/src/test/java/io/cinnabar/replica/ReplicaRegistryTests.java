@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ReplicaRegistryTests {
     private final List<Runnable> coreTasks = new ArrayList<>();
-    private final ReplicaRegistry registry = new ReplicaRegistry(coreTasks::add, null, null, () -> false);
+    private final ReplicaRegistry registry = new ReplicaRegistry(coreTasks::add, null, null, null, () -> false);
     private final PeerMessageRouter router = registry.getPeerRouter();
     private final List<String> events = new ArrayList<>();
 

@@ -102,6 +102,7 @@ public final class SiteMonitor {
         topology.setStage(peerId, report.stage());
         if (report.isResponse()) {
             peer.roundTrip.recordSample(peer.reportNanos - report.requestNanos());
+            topology.setRoundTripMillis(peerId, peer.roundTrip.getMillis());
         } else {
             sendReport(peerId, /* isResponse= */ true, report.requestNanos());
         }

@@ -121,10 +121,7 @@ class FeedScenarioTests {
                     .block()
                     .getStart();
 
-            assertThat(listEventFiles(leader).stream()
-                            .mapToLong(name -> leader.getDisk().readFile(name).length)
-                            .sum())
-                    .isBetween(retentionBytes / 2, retentionBytes + 1024);
+            assertThat(countEventBytes(leader)).isBetween(retentionBytes / 2, retentionBytes + 1024);
             assertThat(read(scenario, leader, EventRead.Kind.EVENTS, EventCursor.ORIGIN, 1)
                             .status())
                     .isEqualTo(Status.EXPIRED);
@@ -163,8 +160,14 @@ class FeedScenarioTests {
         others.forEach(SimulatedMachine::start);
     }
 
-    private static void deleteEvents(SimulatedMachine machine) {
+    static void deleteEvents(SimulatedMachine machine) {
         listEventFiles(machine).forEach(machine.getDisk()::delete);
+    }
+
+    static long countEventBytes(SimulatedMachine machine) {
+        return listEventFiles(machine).stream()
+                .mapToLong(name -> machine.getDisk().readFile(name).length)
+                .sum();
     }
 
     private static List<String> listEventFiles(SimulatedMachine machine) {

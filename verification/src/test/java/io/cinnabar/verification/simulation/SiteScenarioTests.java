@@ -262,6 +262,55 @@ class SiteScenarioTests {
     }
 
     /** Round trips take 10 ms between a and b, and 30 ms to c. */
+    @Test
+    void distantReplicaFetchesSeveralBlocksOfEventsInARoundTrip() {
+        startCluster();
+        SimulatedMachine subject = listSite("c").getFirst();
+        restartWithoutEvents(subject);
+        scenario.waitUntil(() -> subject.isServing() && subject.getStatus().isVoting());
+        long startNanos = scenario.context.events().getNanos();
+
+        scenario.waitUntil(() -> subject.getStatus().isFullMember());
+
+        long roundTripCount = (scenario.context.events().getNanos() - startNanos) / (25 * MILLISECOND);
+        long blockCount = FeedScenarioTests.countEventBytes(subject)
+                / subject.getProfile().getFeedSettings().blockBytes();
+        assertThat(roundTripCount).isLessThan(blockCount);
+    }
+
+    @Test
+    void replicaFetchesEventsFromItsOwnSiteThoughThatConnectsLast() {
+        startCluster();
+        SimulatedMachine subject = listSite("b").getFirst();
+        SimulatedMachine neighbor = listSite("b").getLast();
+        restartWithoutEvents(subject);
+        subject.kill();
+        subject.getDisk().erase();
+        scenario.network.setBulkBlocked(true);
+        setLinkState(subject, neighbor, LinkState.DROPPING);
+        subject.start();
+        scenario.runMillis(300);
+        scenario.network.heal();
+        scenario.network.setBulkBlocked(true);
+        scenario.runMillis(1000);
+        long startBytes = countBytesInto("b");
+
+        scenario.network.setBulkBlocked(false);
+        scenario.waitUntil(() -> subject.getStatus().isFullMember());
+
+        assertThat(countBytesInto("b") - startBytes).isLessThan(FeedScenarioTests.countEventBytes(subject));
+    }
+
+    private void restartWithoutEvents(SimulatedMachine machine) {
+        scenario.startLoad();
+        scenario.runMillis(30_000);
+        scenario.stopLoad();
+        scenario.storeCheckpoint();
+        machine.kill();
+        FeedScenarioTests.deleteEvents(machine);
+        machine.start();
+    }
+
     private void startCluster() {
         scenario = new Scenario(
                 5,
