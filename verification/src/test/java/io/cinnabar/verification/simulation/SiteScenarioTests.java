@@ -145,7 +145,8 @@ class SiteScenarioTests {
         scenario.checkProgress();
 
         // The first replica also repeats requests that time out on this slow link, which is no second copy.
-        assertThat(countRemoteBytes(listSite("a").getFirst())).isGreaterThan(sales.getLiveBytes());
+        assertThat(countRemoteBytes(listSite("a").getFirst()))
+                .isBetween(sales.getLiveBytes(), sales.getLiveBytes() * 14 / 10);
         assertThat(countRemoteBytes(listSite("a").getLast())).isLessThan(sales.getLiveBytes() / 10);
         listSite("a").forEach(sales::checkDetails);
     }
