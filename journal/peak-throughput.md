@@ -79,3 +79,9 @@ The p99 of a typical 100 ms was the same in all rows: 3 to 5 ms, 17 ms, and 80 t
 
 A worker's profile is flat: 28% prefetches, of which half waits for memory; 44% is the inventory, 15% stored results, and 9% scheduling. No other
 method has over 3.2%. So 1 million/s on this machine needs 12% less of everything, and a disk for each replica.
+
+## Open: the combined build is slower at 400,000 commands/s
+
+Three alternated runs of d3c29f57 and 0.2.0 gave a p99 of 350, 582 and 502 ms against 102, 96 and 10,000, and medians of 33 to 45 ms against 15 to 24.
+The preload took 42 to 48 s instead of 38 to 40, and the replicas used about one core less. Nothing was isolated. Candidates: the feed's files on
+the shared disk, fewer active workers, and the pacing of checkpoints. An earlier comparison was void, because its timeout of 110 s ended four of six runs.
