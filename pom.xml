@@ -21,6 +21,7 @@
     <module>consensus</module>
     <module>image</module>
     <module>engine</module>
+    <module>checkpoint</module>
     <module>recovery</module>
     <module>inventory</module>
     <module>client</module>

@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>cinnabar-engine</artifactId>
-  <description>State machine interface, schedulers, segments, checkpoints and digests.</description>
+  <description>State machine interface, schedulers, segments, details and digests.</description>
 
   <dependencies>
     <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.cinnabar</groupId>
-      <artifactId>cinnabar-engine</artifactId>
+      <artifactId>cinnabar-checkpoint</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
