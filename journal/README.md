@@ -119,3 +119,4 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [The time of the full test suite](test-time.md)
 - [Leads that the fixes had not tried](untried-leads.md)
 - [An earlier measurement of what the fixes cost](cost-of-fixes.md)
+- [Measurements of earlier releases and builds](earlier-measurements.md)

@@ -1,5 +1,5 @@
 /*
- * Two processes with one replica id, and the other N - 1 replicas. docs/consensus.md states the rules under "One process
+ * Two processes with one replica id, and the other N - 1 replicas. package-info.java states the rules under "One process
  * for each replica id". The property is that the two never complete disjoint quorums. Process 0 starts as the original,
  * and process 1 from a copy of its directory or from an empty one. Either may restart or be erased later.
  *

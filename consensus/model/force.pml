@@ -1,6 +1,6 @@
 /*
  * The disk of a replica on which force-vote has run, a block-level image of it, and the other N - 1 replicas.
- * docs/consensus.md states the rules under "A forced disk". Two properties are checked:
+ * package-info.java states the rules under "A forced disk". Two properties are checked:
  *
  *  - The image does not count as forced if a peer that answers it had answered a run that the image lacks the start of,
  *    or had learned that the force has ended.

@@ -1,5 +1,5 @@
 /*
- * Raft's election and commit rules with the restart rules of docs/consensus.md. Run it with ./check.
+ * Raft's election and commit rules with the restart rules of package-info.java. Run it with ./check.
  *
  * Checked: a term has at most one leader, and a leader holds every entry committed in an earlier term. gaps.pml adds the
  * skip point, snapshots and pulled entries, and reads.pml adds the read index, each with its own checks.

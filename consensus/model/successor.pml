@@ -1,6 +1,6 @@
 /*
  * Successive disks of one replica, and the other N - 1 replicas. The operator forces any disk, moves it aside and returns
- * it. docs/consensus.md states the rules under "A forced disk", and force.pml checks images with a second start id and
+ * it. package-info.java states the rules under "A forced disk", and force.pml checks images with a second start id and
  * the order of stores and messages. Here a message carries only what is durable. Three properties are checked:
  *
  *  - A forced disk is stale if an answering peer has witnessed that another disk counted after it had learned of the force.

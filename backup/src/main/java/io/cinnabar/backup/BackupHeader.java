@@ -14,6 +14,9 @@ import java.util.zip.CRC32C;
  * there is one with the image's {@code i32 length, i64 hash}, one for each chunk of its lines, and an empty one. Then
  * come frames with the records of exactly the details that the images refer to, by ascending id, and an empty one.
  *
+ * <p>The header is little-endian: {@code CNBACKUP}, u16 version, u16 flags (1: the cluster had no TLS), cluster id, i64
+ * index, term, log time, position, complete log time and digest, i32 segment count, i64 state bytes, CRC-32C.
+ *
  * @param formatVersion that of the state and the file, so the previous release restores it until an upgrade is finalized
  * @param clusterId the cluster that the backup was taken from
  * @param isUnauthenticated whether that cluster is known to have run without TLS and tokens; false before version 3

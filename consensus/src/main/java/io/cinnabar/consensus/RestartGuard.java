@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this replica's disk can be trusted, and witnesses the counters by which its peers decide the same.
- * {@code docs/consensus.md} states the rules, and {@code consensus/model} checks them.
+ * This package's documentation states the rules, and {@code consensus/model} checks them.
  */
 final class RestartGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(RestartGuard.class);

@@ -1,2 +1,138 @@
-/** Raft without I/O, threads or clocks. */
+/**
+ * Raft without I/O, threads or clocks.
+ *
+ * <h2>Flow control</h2>
+ *
+ * <ul>
+ *   <li>A new commit index is sent at once to a follower that has a client waiting for it. The others get it with the
+ *       next entries, or within two ticks.
+ *   <li>A follower whose acknowledgements are over 100 ms behind the commit index gets one request per heartbeat
+ *       interval, so that headers do not fill a slow path. A majority holds the commit index, so it never waits. Nor
+ *       do 16 KiB of entries, a commit that the follower's clients await, or a follower that rejoined within the last
+ *       500 ms.
+ *   <li>Raft holds only a tail of the log, in memory. A follower behind the leader's tail gets heartbeats. It skips
+ *       ahead, or pulls committed entries or a snapshot from its peers (recovery). Once it is within half of
+ *       {@code maxCacheBytes} of the last entry, the leader stops evicting, so that the follower finds the tail where
+ *       the last heartbeat reported it.
+ * </ul>
+ *
+ * <h2>Elections</h2>
+ *
+ * <p>Every election starts with a pre-vote, which a replica refuses while it hears from a leader. When the leader's
+ * connection closes, the followers start at once, 10 ms apart in the order of their ids. A pause of the local process
+ * counts as at most 100 ms toward any timeout. A replica whose log has synced nothing for a second does not campaign.
+ *
+ * <ul>
+ *   <li>Transfers its leadership: On request, and when the followers have committed for a second without a sync of its
+ *       own disk
+ *   <li>Steps down: A majority has not answered a heartbeat within a second, even if responses to earlier ones still
+ *       arrive, as on a congested link
+ *   <li>Steps down, and does not campaign for 1.5 s: Nothing has committed or caught up for 2 s, and its peers could
+ *       form a majority without those that answer but do not acknowledge
+ * </ul>
+ *
+ * <p>The last two limits rise to three times the fastest round or commit of the term, so a cluster that is always slow
+ * keeps its leader.
+ *
+ * <p>The waits of an election, including its grace period, double with each election since the last commit, up to 16
+ * times. A voter's wait starts when its vote is durable, and grows by twice the time of a metadata write. Elections
+ * were tested with round trips of up to 2.5 s and syncs of up to 2.5 s, where they take tens of seconds.
+ *
+ * <h2>Established log time</h2>
+ *
+ * <p>After an election, and when its wall clock jumps ahead by over 1 s as after a suspension, the leader serves only
+ * once log time is established: one of these upper bounds on the true time must be at most 10 s ahead of it.
+ *
+ * <ul>
+ *   <li>The highest fresh reading of a majority of wall clocks that agree within 10 s, or are not ahead of log time:
+ *       One of them is right
+ *   <li>An earlier established log time, plus the time since on a running replica whose wall clock has not jumped
+ *       ahead: That process has lived through the interval. So one wrong clock stops nothing, also in a bare majority
+ * </ul>
+ *
+ * <p>Without one, every replica refuses commands and reads with {@code CLOCK_UNSYNCHRONIZED}. That takes an outage or
+ * suspension of all replicas, after which no majority of right clocks runs. After a restart, a clock that is over a
+ * minute behind the last entry is proven wrong, and a step needs one clock less.
+ *
+ * <p>With a bound, the leader still waits for connected replicas whose clocks could complete a step: for 200 ms, or 5
+ * s if the bound or a majority is over 1 s ahead. A leader whose clock keeps jumping within one round trip transfers
+ * its leadership.
+ *
+ * <ul>
+ *   <li>A time daemon slews a clock by more than 1%: Log time follows the median rate of the running clocks, or the
+ *       slower of two. Where no majority decides, those within 1 s of log time are preferred, so a correction shifts
+ *       it by about 1 s at most
+ * </ul>
+ *
+ * <h2>Restarts</h2>
+ *
+ * <ul>
+ *   <li>{@code PROBING}: Entered when: The disk looks intact. Ends when all peers have answered, or a majority has and
+ *       the grace period is over. Counts in quorums: No.
+ *   <li>{@code STALE}: Entered when: The disk is empty, damaged or a copy, or a peer has seen a higher counter. The
+ *       flag is synced before any log write and survives crashes. A replica whose state is damaged or has diverged, or
+ *       that has lost its metadata, stays stale until a transfer has replaced its state. Damaged details that a
+ *       running replica finds do not make it stale. Counts in quorums: No.
+ *   <li>{@code UNCONFIRMED}: Entered when: The probe found nothing, or the replica has a gap. A late answer can still
+ *       make the replica stale. Counts in quorums: Yes; see rule 2.
+ *   <li>{@code UNCONFIRMED_COPY}: Entered when: The disk is a copy, all peers have answered and none has seen a higher
+ *       counter. A whole cluster can therefore move to new disks. Counts in quorums: Yes; see rules 2 and 3.
+ *   <li>{@code CONFIRMED}: Entered when: The replica has no gap, and has caught up (rule 1) or synced the log with
+ *       which it won an election. Counts in quorums: Yes.
+ * </ul>
+ *
+ * <ol>
+ *   <li>Catching up. Each start has a random incarnation id. When the leader sees a new one, it forgets that
+ *       follower's acknowledgements and fixes a join index: its last index, or for a stale follower that of a new
+ *       {@code INCARNATION} entry. The follower is confirmed once that index is committed and it durably holds the
+ *       state through it.
+ *   <li>Unconfirmed votes. If a candidate's majority depends on an unconfirmed replica, it waits for all answers or
+ *       for the grace period, and loses if any voting replica refuses. A voter whose log is more recent sends the
+ *       missing entries with its refusal. After the election the candidate appends them, uncommitted and in place of
+ *       any conflicting uncommitted entries of its own, and campaigns again.
+ *   <li>Votes from copies. If its majority depends on a copy, every replica must answer, with an unchanged restart
+ *       epoch. A copy's answer counts only once its probe is complete, since it refuses nothing before.
+ *   <li>Erased votes. A replica's restart epoch changes when it starts, becomes stale or answers a new probe. A vote
+ *       counts only if the voter's epoch is the same as in the pre-vote, so a quorum cannot combine an erased vote
+ *       with a later one.
+ * </ol>
+ *
+ * <h2>A forced disk</h2>
+ *
+ * <p>{@code force-vote} lets a disk vote whatever counters its peers have seen, so each force works for one disk only.
+ * It has a random id, for which the first start stores a random start id. Probes and counter updates spread these
+ * records, and a peer stores them before it answers. Each counter also carries its replica's wall time. A forced disk
+ * is stale in these cases:
+ *
+ * <ul>
+ *   <li>It is a copy, or an earlier release forced it: The disk itself
+ *   <li>Its force has ended: the disk has caught up or was forced again, the force has two start ids, or another disk
+ *       of the replica has learned of it and counted: Any peer with that record
+ *   <li>Its replica has counted at a later time than that of the disk: Any peer that witnessed that counter
+ * </ul>
+ *
+ * <p>Only the last case exposes a force that no peer has a record of. It needs a witness that ran beside the successor
+ * for two counter intervals (400 ms), and relies on the clock. A clock that is behind can also make a new force stale.
+ * The disk then stores the peers' time, so a second {@code force-vote} succeeds. {@code force.pml} and
+ * {@code successor.pml} check this.
+ *
+ * <p>A forced start verifies its checkpoint and its log. If they yield no state, the replica votes and stays forced,
+ * and no peer skips because of it, until a transfer has supplied one.
+ *
+ * <h2>One process for each replica id</h2>
+ *
+ * <ul>
+ *   <li>An intact disk, with the highest claim that it knows: Continues that claim's epoch, with the next start count.
+ *   <li>An empty, damaged, rolled-back or copied disk: Begins a new epoch when it hears a leader, or when all peers
+ *       have answered a copy. It then catches up under a new incarnation, or probes again. A forced disk begins one at
+ *       once.
+ *   <li>A higher claim: Treats an intact disk as a copy, since that claim's process may have voted. Any other disk,
+ *       unless forced, becomes stale.
+ *   <li>A higher claim that names it as its predecessor: Exits with an error that gives the other process's address.
+ * </ul>
+ *
+ * <p>A process stores its claim before it announces it, and a peer sends nothing until it has stored a new epoch. So a
+ * copy counts only after a majority of the others refuses the original, and the rest cannot complete a quorum with the
+ * original. {@code fence.pml} checks this.
+ */
 package io.cinnabar.consensus;

@@ -5,7 +5,7 @@ import io.cinnabar.engine.details.GarbageBudget;
 /**
  * Divides the disk among the two things that a replica stores only to save work: the log before its checkpoint, and
  * garbage in the details files. On a small disk it gives up first most of that log, then the garbage, and then the rest
- * of the log. See docs/checkpoints.md.
+ * of the log. See docs/checkpoints.md and this package's documentation.
  *
  * @param bufferedBytes the details that the next checkpoint has yet to write
  * @param minFreeBytes see {@code MaintenanceSettings}

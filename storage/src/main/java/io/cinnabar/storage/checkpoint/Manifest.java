@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The index of a checkpoint, and its encoding, which docs/checkpoints.md describes.
+ * The index of a checkpoint, and its encoding, which this package's documentation describes.
  *
  * @param completePosition the runs have all details up to this id that the images refer to
  */
