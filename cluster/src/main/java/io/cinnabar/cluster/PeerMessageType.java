@@ -29,5 +29,7 @@ public enum PeerMessageType {
     /** Asks for events of the change feed. */
     EVENT_REQUEST,
     /** Answers {@link #EVENT_REQUEST}. */
-    EVENT_RESPONSE
+    EVENT_RESPONSE,
+    /** The sender's table of readers. */
+    READERS
 }

@@ -19,6 +19,7 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -434,6 +435,11 @@ public final class Raft {
     /** Returns whether the leader no longer holds the entries that this follower needs, so that it must pull them. */
     public boolean isBehindLeaderTail() {
         return context.getRole() instanceof Follower follower && follower.isBehindLeaderTail();
+    }
+
+    /** Returns the ids of the forced votes that any replica is known to have used. */
+    public Set<Long> getForceIds() {
+        return context.metadata.getForceRecords().starts().keySet();
     }
 
     public VotingState getVotingState() {

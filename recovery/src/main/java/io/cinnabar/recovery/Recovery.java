@@ -45,6 +45,7 @@ public final class Recovery {
     private final List<RecoveryEffect> effects = new ArrayList<>();
     private final SnapshotLeases snapshotLeases;
     private final FetchServer server;
+    private @Nullable ReaderSource readerSource;
     private @Nullable Rejoin rejoin;
     private @Nullable DetailsRepair detailsRepair;
     private RecoveryStatus lastStatus = RecoveryStatus.NONE;
@@ -92,7 +93,7 @@ public final class Recovery {
         effects.clear();
         for (RecoveryEffect effect : dueEffects) {
             if (effect instanceof LoadSnapshot) {
-                snapshotLeases.releaseAll();
+                releaseLeases();
             }
             if (effect instanceof LoadSnapshot || effect instanceof LoadCheckpoint) {
                 closeDetailsRepair();
@@ -132,7 +133,10 @@ public final class Recovery {
 
     /** Holds the state for the marker's requester. Call it right after the engine has been given the entry. */
     public void onSnapshotMarker(LogEntry entry) {
-        snapshotLeases.handleMarker(entry);
+        snapshotLeases.handleMarker(entry, id -> id != context.replicaId() && id >= 1 && id <= context.replicaCount());
+        if (readerSource != null) {
+            readerSource.onSnapshotMarker(entry);
+        }
     }
 
     /** Replaces the state, which the caller has discarded, by the peers' without reusing the local checkpoint. */
@@ -153,9 +157,22 @@ public final class Recovery {
         return rejoin != null && rejoin.isRepairing();
     }
 
+    /** Creates the one source for readers. The host of {@code readerContext} sends to them. */
+    public ReaderSource createReaderSource(RecoveryContext readerContext) {
+        readerSource = new ReaderSource(readerContext, this);
+        return readerSource;
+    }
+
+    private void releaseLeases() {
+        snapshotLeases.releaseAll();
+        if (readerSource != null) {
+            readerSource.releaseLeases();
+        }
+    }
+
     private void replaceRejoin(CheckpointCondition condition) {
         hasReadFailed = false;
-        snapshotLeases.releaseAll();
+        releaseLeases();
         if (rejoin != null) {
             rejoin.cancel();
         }
@@ -189,6 +206,9 @@ public final class Recovery {
     /** Ends the oldest leases, from the next {@link #tick} on, while the undo logs exceed {@code byteCount}. */
     public void setMaxUndoBytes(long byteCount) {
         snapshotLeases.setMaxUndoBytes(byteCount);
+        if (readerSource != null) {
+            readerSource.setMaxUndoBytes(byteCount);
+        }
     }
 
     /**
@@ -334,14 +354,14 @@ public final class Recovery {
         }
     }
 
-    private boolean isCompleteCopy() {
+    boolean isCompleteCopy() {
         return !context.host().getLogView().hasGap()
                 && !context.host().getStateView().hasDamagedDetails()
                 && (rejoin == null || rejoin.isStorageUsable());
     }
 
     /** A replica with a large backlog serves no state, since the markers that it passes are old. */
-    private boolean canServeState() {
+    boolean canServeState() {
         StateView state = context.host().getStateView();
         return state.origin() == StateView.Origin.CHECKPOINT
                 && !state.hasLargeBacklog()

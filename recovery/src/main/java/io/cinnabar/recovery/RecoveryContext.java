@@ -37,6 +37,21 @@ public record RecoveryContext(
         return topology.getReplicaCount();
     }
 
+    public RecoveryContext withHost(RecoveryHost newHost) {
+        return new RecoveryContext(
+                topology,
+                settings,
+                newHost,
+                log,
+                store,
+                stateMachines,
+                core,
+                background,
+                clock,
+                processStartNanos,
+                ids);
+    }
+
     public long getNanos() {
         return clock.getAsLong();
     }

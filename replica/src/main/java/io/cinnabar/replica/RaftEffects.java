@@ -21,6 +21,7 @@ import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     private final Raft raft;
     private final PayloadResolver payloads;
     private final LatencyHistogram syncDurations = new LatencyHistogram();
+    private ReaderHost.@Nullable ReadIndexListener readerListener;
     private boolean isLogStarted;
     private boolean hasBeenConfirmed;
     private long pendingMetadataSequence;
@@ -97,6 +99,12 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
         } else {
             raft.receive(peerId, message);
         }
+    }
+
+    /** Maps the source's ids to those below {@link LogTimeMonitor#READ_ID}. */
+    ReadIndexSource createReadIndexSource(ReaderHost.ReadIndexListener listener) {
+        readerListener = listener;
+        return id -> raft.requestReadIndex(LogTimeMonitor.READ_ID - id);
     }
 
     public Raft getRaft() {
@@ -220,6 +228,8 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     public void onReadIndex(long id, long index) {
         if (id == LogTimeMonitor.READ_ID) {
             logTimeMonitor.onReadIndex(index);
+        } else if (id < 0) {
+            Objects.requireNonNull(readerListener).onReadIndex(LogTimeMonitor.READ_ID - id, index);
         } else {
             reads.onReadIndex(id, index);
         }
@@ -229,6 +239,8 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     public void onReadIndexFailed(long id) {
         if (id == LogTimeMonitor.READ_ID) {
             logTimeMonitor.endConfirmation();
+        } else if (id < 0) {
+            Objects.requireNonNull(readerListener).onReadIndexFailed(LogTimeMonitor.READ_ID - id);
         } else {
             reads.onReadIndexFailed(id);
         }

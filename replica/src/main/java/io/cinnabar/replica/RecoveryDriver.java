@@ -3,13 +3,13 @@ package io.cinnabar.replica;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.Topology;
-import io.cinnabar.consensus.Raft;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.recovery.LogView;
+import io.cinnabar.recovery.ReaderSource;
 import io.cinnabar.recovery.Recovery;
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.RecoveryEffect;
@@ -28,7 +28,6 @@ import io.cinnabar.recovery.RecoveryHost;
 import io.cinnabar.recovery.RecoverySettings;
 import io.cinnabar.recovery.StateHistory;
 import io.cinnabar.recovery.StateView;
-import io.cinnabar.replica.request.ProposalRouter;
 import io.cinnabar.replica.state.StateApplier;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.EntryType;
@@ -37,16 +36,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Creates a replica's {@link Recovery}, and applies its effects to Raft and the state. Confined to the core thread. */
-final class RecoveryDriver implements RecoveryHost {
-    private final PeerTransport transport;
-    private final Raft raft;
+/** Creates a replica's {@link Recovery}, and applies its effects to the log and the state. Confined to the core thread. */
+final class RecoveryDriver {
+    private final ReplicaEnvironment environment;
+    private final ManagedLog log;
     private final StateApplier applier;
-    private final ProposalRouter proposals;
-
     private final ReplicaObserver observer;
+    private final RecoveryContext context;
     private final Recovery recovery;
-    private boolean isCatchingUp;
     private boolean hasFailedTransfer;
 
     RecoveryDriver(
@@ -54,21 +51,18 @@ final class RecoveryDriver implements RecoveryHost {
             Topology topology,
             RecoverySettings settings,
             ReplicaStorage storage,
-            Raft raft,
+            ManagedLog log,
             StateApplier applier,
-            ProposalRouter proposals,
             Executor core,
             ReplicaObserver observer) {
+        this.environment = environment;
         this.observer = observer;
-        this.transport = environment.transport();
-        this.raft = raft;
+        this.log = log;
         this.applier = applier;
-        this.proposals = proposals;
-
-        recovery = new Recovery(new RecoveryContext(
+        context = new RecoveryContext(
                 topology,
                 settings,
-                this,
+                new Host(environment.transport()),
                 storage.log(),
                 storage.checkpoints(),
                 environment.stateMachines(),
@@ -76,7 +70,8 @@ final class RecoveryDriver implements RecoveryHost {
                 environment.executors().background(),
                 environment.nanoClock(),
                 environment.getNanos() - TimeUnit.MILLISECONDS.toNanos(environment.uptimeMillis()),
-                new AtomicLong(environment.incarnation())::getAndIncrement));
+                new AtomicLong(environment.incarnation())::getAndIncrement);
+        recovery = new Recovery(context);
     }
 
     void register(ReplicaRegistry registry) {
@@ -98,13 +93,9 @@ final class RecoveryDriver implements RecoveryHost {
         return recovery;
     }
 
-    /** Returns whether this replica's acknowledgements count for new commits. */
-    boolean isVoting() {
-        return raft.getVotingState().isVoting()
-                && raft.getLeaderId() != Raft.NO_REPLICA
-                && !raft.isBehindLeaderTail()
-                && !raft.isSkipPending()
-                && !isCatchingUp;
+    /** Returns a source of this replica's log and state for the readers that {@code transport} reaches. */
+    ReaderSource createReaderSource(PeerTransport transport) {
+        return recovery.createReaderSource(context.withHost(new Host(transport)));
     }
 
     /** Tells the observer of a transfer that has failed since the last call, and whether requests are still admitted. */
@@ -119,97 +110,20 @@ final class RecoveryDriver implements RecoveryHost {
         for (List<RecoveryEffect> effects = recovery.poll(); !effects.isEmpty(); effects = recovery.poll()) {
             effects.forEach(this::applyEffect);
         }
-        raft.setStateMissing(recovery.isRepairing());
-    }
-
-    @Override
-    public void sendControl(int peerId, byte[] message) {
-        ByteWriter writer = new ByteWriter(1 + message.length).writeEnum(PeerMessageType.RECOVERY);
-        transport.sendControl(peerId, writer.writeBytes(message).finish());
-    }
-
-    @Override
-    public void sendBulk(int peerId, int streamIndex, byte[] message) {
-        transport.sendBulk(peerId, streamIndex, message);
-    }
-
-    @Override
-    public LogView getLogView() {
-        return new LogView(
-                raft.getTerm(),
-                raft.getLeaderId(),
-                raft.getCommitIndex(),
-                raft.getSyncedIndex(),
-                raft.getLastIndex(),
-                raft.getGapIndex(),
-                !raft.isSkipPending() && raft.isMetadataDurable(),
-                raft.isBehindLeaderTail(),
-                isVoting(),
-                raft.isAwaitingRepair(),
-                raft.canSkip(),
-                raft.canAppendCommitted());
-    }
-
-    @Override
-    public StateView getStateView() {
-        return applier.getView();
-    }
-
-    @Override
-    public MemoryUsage getMemoryUsage() {
-        return applier.getEngine().getMemoryUsage();
-    }
-
-    @Override
-    public int getFormatVersion() {
-        return proposals.getFormatVersion();
-    }
-
-    @Override
-    public Snapshot openSnapshot() {
-        return applier.getEngine().openSnapshot();
-    }
-
-    @Override
-    public Snapshot openLeasedSnapshot() {
-        observer.onSnapshotLeased(raft.getGapIndex());
-        return openSnapshot();
-    }
-
-    @Override
-    public long countChangedBytes(long baseIndex) {
-        return applier.getEngine().countChangedBytes(baseIndex);
-    }
-
-    @Override
-    public FileDetailsStore getDetails() {
-        return applier.getState().getDetails();
-    }
-
-    @Override
-    public StateHistory getHistory() {
-        return applier.getState().getHistory();
-    }
-
-    @Override
-    public GarbageBudget getGarbageBudget() {
-        return applier.getState().getTransferBudget();
+        log.setStateMissing(recovery.isRepairing());
     }
 
     private void applyEffect(RecoveryEffect effect) {
         switch (effect) {
-            case ObserveTerm(long term) -> raft.observeTerm(term);
-            case SetCatchingUp setting -> {
-                isCatchingUp = setting.isCatchingUp();
-                raft.setCatchingUp(isCatchingUp);
-            }
-            case Skip _ -> raft.trySkip();
-            case AppendCommitted append -> raft.appendCommitted(append.sourceTerm(), append.entries());
-            case ProposeSnapshot(byte[] payload) -> proposals.propose(EntryType.SNAPSHOT, payload);
+            case ObserveTerm(long term) -> log.observeTerm(term);
+            case SetCatchingUp(boolean isCatchingUp) -> log.setCatchingUp(isCatchingUp);
+            case Skip _ -> log.trySkip();
+            case AppendCommitted append -> log.appendCommitted(append.sourceTerm(), append.entries());
+            case ProposeSnapshot(byte[] payload) -> log.proposeMarker(EntryType.SNAPSHOT, payload);
             case LoadCheckpoint _ -> applier.loadCheckpoint();
             case LoadSnapshot snapshot -> applier.loadSnapshot(snapshot);
             case InstallSnapshot install -> {
-                raft.installSnapshot(install.sourceTerm(), install.point());
+                log.installSnapshot(install.sourceTerm(), install.point());
                 applier.onSnapshotStored();
             }
             case DiscardState _ -> {
@@ -218,6 +132,76 @@ final class RecoveryDriver implements RecoveryHost {
             }
             case Execute execute -> applier.addEntries(execute.entries());
             case StoreCheckpoint _ -> applier.storeCheckpointNow();
+        }
+    }
+
+    private final class Host implements RecoveryHost {
+        private final PeerTransport transport;
+
+        Host(PeerTransport transport) {
+            this.transport = transport;
+        }
+
+        @Override
+        public void sendControl(int peerId, byte[] message) {
+            ByteWriter writer = new ByteWriter(1 + message.length).writeEnum(PeerMessageType.RECOVERY);
+            transport.sendControl(peerId, writer.writeBytes(message).finish());
+        }
+
+        @Override
+        public void sendBulk(int peerId, int streamIndex, byte[] message) {
+            transport.sendBulk(peerId, streamIndex, message);
+        }
+
+        @Override
+        public LogView getLogView() {
+            return log.getView();
+        }
+
+        @Override
+        public StateView getStateView() {
+            return applier.getView();
+        }
+
+        @Override
+        public MemoryUsage getMemoryUsage() {
+            return applier.getEngine().getMemoryUsage();
+        }
+
+        @Override
+        public int getFormatVersion() {
+            return environment.version().getCurrent();
+        }
+
+        @Override
+        public Snapshot openSnapshot() {
+            return applier.getEngine().openSnapshot();
+        }
+
+        @Override
+        public Snapshot openLeasedSnapshot() {
+            observer.onSnapshotLeased(log.getView().gapIndex());
+            return openSnapshot();
+        }
+
+        @Override
+        public long countChangedBytes(long baseIndex) {
+            return applier.getEngine().countChangedBytes(baseIndex);
+        }
+
+        @Override
+        public FileDetailsStore getDetails() {
+            return applier.getState().getDetails();
+        }
+
+        @Override
+        public StateHistory getHistory() {
+            return applier.getState().getHistory();
+        }
+
+        @Override
+        public GarbageBudget getGarbageBudget() {
+            return applier.getState().getTransferBudget();
         }
     }
 }

@@ -18,7 +18,6 @@ import io.cinnabar.replica.request.LatencyMonitor;
 import io.cinnabar.replica.request.ProposalRouter;
 import io.cinnabar.replica.request.ReadPipeline;
 import io.cinnabar.replica.request.RequestBatch;
-import io.cinnabar.replica.request.RequestHandler;
 import io.cinnabar.replica.request.RequestPath;
 import io.cinnabar.replica.site.LeaderPlacement;
 import io.cinnabar.replica.site.SiteMonitor;
@@ -32,6 +31,7 @@ import io.cinnabar.replica.status.LogTimeMonitor;
 import io.cinnabar.replica.status.PeerCommitMonitor;
 import io.cinnabar.replica.status.ReplicaCondition;
 import io.cinnabar.replica.status.ReplicaDiagnostics;
+import io.cinnabar.replica.storage.DiskBudget;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
  * One replica: joins consensus, storage, the engine and recovery, without threads, clocks or sockets of its own. Public
  * methods are thread-safe; everything else runs on the core executor.
  */
-public final class Replica implements RequestHandler, AutoCloseable {
+public final class Replica implements MonitoredReplica, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
     private static final byte[] NO_PAYLOAD = new byte[0];
     private static final long IDLE_AFTER_MILLIS = 1000;
@@ -67,6 +67,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
     private final LeaderPlacement placement;
     private final LeadershipMonitor leadership;
     private final ProposalRouter proposals;
+    private final VoterLog log;
     private final LatencyMonitor latencyMonitor = new LatencyMonitor();
     private final LagMonitor lagMonitor = new LagMonitor();
     private final LogTimeMonitor logTimeMonitor = new LogTimeMonitor();
@@ -117,6 +118,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         placement = new LeaderPlacement(topology, leadership::transferLeadership);
         proposals = new ProposalRouter(
                 environment, settings.requests(), raft, raftEffects.getPayloadResolver(), latencyMonitor);
+        log = new VoterLog(raft, proposals);
         commands = new CommandPipeline(environment.incarnation(), settings.requests(), proposals, latencyMonitor);
         requests = new RequestPath(
                 commands,
@@ -130,12 +132,20 @@ public final class Replica implements RequestHandler, AutoCloseable {
         reads.setDetailsDamageCheck(() -> state.getDetailsDamage() != null);
         reads.setRetryIndex(state::getReadRetryIndex);
         maintenance = new Maintenance(
-                environment, settings, storage, state, proposals, core, observer, this::repairState, diskAdmission);
+                environment,
+                settings,
+                storage,
+                state,
+                log,
+                core,
+                observer,
+                this::repairState,
+                this::updateDiskAdmission);
         health = new HealthMonitor(
                 settings.raft(), raftEffects, requests, maintenance.getMemoryMonitor(), environment.wallClock());
         applier = new StateApplier(environment, settings, storage, raftEffects, state, core, new ApplierListener());
-        recoveryDriver = new RecoveryDriver(
-                environment, topology, settings.recovery(), storage, raft, applier, proposals, core, observer);
+        recoveryDriver =
+                new RecoveryDriver(environment, topology, settings.recovery(), storage, log, applier, core, observer);
         recovery = recoveryDriver.getRecovery();
         repairCount = storage.hasDamagedFile() && !storage.isStaleAndEmpty(environment.getReplicaCount()) ? 1 : 0;
         registry = new ReplicaRegistry(core, state, topology, this::getCondition, maintenance::isDiskSpaceLow);
@@ -154,6 +164,8 @@ public final class Replica implements RequestHandler, AutoCloseable {
             Consumer<ReplicaRegistry> components) {
         Replica replica = new Replica(environment, settings, storage, observer);
         replica.registerComponents();
+        replica.registry.setReaderHost(new VoterReaderHost(
+                replica.raftEffects, replica.log, replica.recoveryDriver, replica.state, replica.latencyMonitor));
         components.accept(replica.registry);
         replica.maintenance.getDiskMonitor().measureInitialSpace();
         replica.state.preloadCheckpoint();
@@ -193,31 +205,18 @@ public final class Replica implements RequestHandler, AutoCloseable {
 
     @Override
     public void administer(AdminRequest request, Consumer<ReplicaStatus> callback) {
-        core.execute(() -> {
-            registry.startAdminAction(request);
-            callback.accept(getStatus());
-        });
+        core.execute(() -> registry.startAdminAction(request, () -> callback.accept(getStatus())));
     }
 
-    /** Passes the replica's measurements to {@code callback}, on the core executor. */
+    @Override
     public void readDiagnostics(Consumer<ReplicaDiagnostics> callback) {
-        core.execute(() -> {
-            Engine engine = state.getEngine();
-            ReplicaStatus status = getStatus();
-            callback.accept(new ReplicaDiagnostics(
-                    status,
-                    leadership.getLeaderChangeCount(),
-                    engine.isStarted() ? engine.getDispatchedPoint().position() - status.position() : 0,
-                    storage.checkpoints().getPoint().logTime(),
-                    maintenance.getDiskMonitor().getFreeBytes(),
-                    engine.getMemoryUsage(),
-                    maintenance.getMemoryLimit(),
-                    maintenance.getMemoryMonitor().getPressure(),
-                    maintenance.getMemoryMonitor().countFullPartitions(),
-                    raftEffects.getSyncDurations(),
-                    engine.getHotSegments(ReplicaDiagnostics.MAX_HOT_SEGMENT_COUNT),
-                    ReplicaDiagnostics.mapPartitions(engine)));
-        });
+        core.execute(() -> callback.accept(ReplicaDiagnostics.measure(
+                getStatus(),
+                leadership.getLeaderChangeCount(),
+                state.getEngine(),
+                storage,
+                maintenance,
+                raftEffects.getSyncDurations())));
     }
 
     @Override
@@ -344,6 +343,11 @@ public final class Replica implements RequestHandler, AutoCloseable {
         registry.addStatusWarning(health::findClockWarning);
     }
 
+    private void updateDiskAdmission(DiskBudget budget) {
+        diskAdmission.update(
+                budget, storage.log().isOutOfSpace(), raft.getVotingState().isVoting() && !raft.isBehindLeaderTail());
+    }
+
     private void finalizeUpgrade(int version) {
         if (version <= environment.version().getRange().max()) {
             storage.deferredWrites()
@@ -391,7 +395,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         reads.tick(nowNanos);
         latencyMonitor.tick(nowNanos, commands.getUncommittedNanos(nowNanos));
         state.tick(nowNanos, recovery.isServingTransfer());
-        maintenance.tick(nowNanos, logTime, applier, recovery, raft);
+        maintenance.tick(nowNanos, logTime, applier, recovery);
         if (isLeader && recovery.isLogOverLimit()) {
             leadership.transferLeadership(Raft.NO_REPLICA);
         }
@@ -443,6 +447,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         commands.flush(nowNanos);
         proposals.flush(nowNanos);
         reads.requestReadIndex(raftEffects, nowNanos);
+        registry.publishFlush(nowNanos);
         raftEffects.flush();
     }
 
@@ -475,7 +480,7 @@ public final class Replica implements RequestHandler, AutoCloseable {
         return new ReplicaCondition(
                 raft.getVotingState().isVoting(),
                 !raft.isBehindLeaderTail(),
-                recoveryDriver.isVoting() && raft.isMetadataDurable() && !health.isDiskStalled(),
+                log.isVoting() && raft.isMetadataDurable() && !health.isDiskStalled(),
                 recovery.getReadiness(),
                 applier.hasLargeBacklog(),
                 state.needsDetailsRepair());

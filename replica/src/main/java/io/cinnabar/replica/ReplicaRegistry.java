@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +36,13 @@ public final class ReplicaRegistry {
     private final PeerMessageRouter peerRouter;
     private final Map<Long, Consumer<RequestBatch>> readHandlersByKey = new HashMap<>();
     private final List<LongConsumer> tickListeners = new ArrayList<>();
+    private final List<LongConsumer> flushListeners = new ArrayList<>();
     private final List<BooleanSupplier> completenessChecks = new ArrayList<>();
     private final List<Consumer<LogEntry>> entryListeners = new ArrayList<>();
-    private final Map<AdminRequest.Action, IntConsumer> handlersByAction = new EnumMap<>(AdminRequest.Action.class);
+    private final Map<AdminRequest.Action, ObjIntConsumer<Runnable>> handlersByAction =
+            new EnumMap<>(AdminRequest.Action.class);
     private final List<WarningSource> warningSources = new ArrayList<>();
+    private @Nullable ReaderHost readerHost;
 
     public interface WarningSource {
         /** Returns a sentence on what needs an operator now, or null. */
@@ -95,6 +99,19 @@ public final class ReplicaRegistry {
         completenessChecks.add(check);
     }
 
+    /** Passes the monotonic time to {@code listener} after each batch of inputs, before Raft sends its messages. */
+    public void addFlushListener(LongConsumer listener) {
+        flushListeners.add(listener);
+    }
+
+    public ReaderHost getReaderHost() {
+        return Objects.requireNonNull(readerHost);
+    }
+
+    void setReaderHost(ReaderHost host) {
+        readerHost = host;
+    }
+
     public Topology getTopology() {
         return topology;
     }
@@ -110,6 +127,14 @@ public final class ReplicaRegistry {
 
     /** Passes the argument of each request for {@code action} to {@code handler}. */
     public void registerAdminAction(AdminRequest.Action action, IntConsumer handler) {
+        registerDeferredAdminAction(action, (responder, argument) -> {
+            handler.accept(argument);
+            responder.run();
+        });
+    }
+
+    /** Is {@link #registerAdminAction} for a handler that runs its first parameter, on core, when the caller may have its answer. */
+    public void registerDeferredAdminAction(AdminRequest.Action action, ObjIntConsumer<Runnable> handler) {
         if (handlersByAction.putIfAbsent(action, handler) != null) {
             throw new IllegalStateException("action=%s already has a handler".formatted(action));
         }
@@ -135,6 +160,12 @@ public final class ReplicaRegistry {
         return completenessChecks.stream().allMatch(BooleanSupplier::getAsBoolean);
     }
 
+    void publishFlush(long nowNanos) {
+        for (LongConsumer listener : flushListeners) {
+            listener.accept(nowNanos);
+        }
+    }
+
     void publishTick(long nowNanos) {
         tickListeners.forEach(listener -> listener.accept(nowNanos));
     }
@@ -153,10 +184,7 @@ public final class ReplicaRegistry {
     }
 
     /** An action without a handler, such as {@code GET_STATUS}, starts nothing. */
-    void startAdminAction(AdminRequest request) {
-        IntConsumer handler = handlersByAction.get(request.action());
-        if (handler != null) {
-            handler.accept(request.argument());
-        }
+    void startAdminAction(AdminRequest request, Runnable responder) {
+        handlersByAction.getOrDefault(request.action(), (task, _) -> task.run()).accept(responder, request.argument());
     }
 }

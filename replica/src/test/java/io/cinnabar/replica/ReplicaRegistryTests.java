@@ -55,8 +55,8 @@ class ReplicaRegistryTests {
     @Test
     void adminActionReachesOnlyItsHandler() {
         registry.registerAdminAction(Action.TRANSFER_LEADERSHIP, argument -> events.add("to " + argument));
-        registry.startAdminAction(AdminRequest.GET_STATUS);
-        registry.startAdminAction(new AdminRequest(Action.TRANSFER_LEADERSHIP, 3));
+        registry.startAdminAction(AdminRequest.GET_STATUS, () -> {});
+        registry.startAdminAction(new AdminRequest(Action.TRANSFER_LEADERSHIP, 3), () -> {});
         assertThat(events).containsExactly("to 3");
     }
 

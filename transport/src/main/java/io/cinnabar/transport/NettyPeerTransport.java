@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     private volatile @Nullable PeerListener listener;
     private volatile @Nullable MemberTable memberTable;
     private volatile @Nullable Channel serverChannel;
+    private volatile @Nullable BiConsumer<Channel, byte[]> readerAcceptor;
     private volatile boolean isClosed;
 
     /** The claim that was requested before {@link #start}. Guarded by this. */
@@ -135,6 +137,20 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         Transport.shutDown(payloadLoop);
         Transport.shutDown(controlLoop);
         peers.values().forEach(peer -> peer.updateExitNotifier(false));
+    }
+
+    /** Passes each accepted connection that starts with {@code READER_HELLO}, and that payload, to {@code acceptor}. */
+    public void setReaderAcceptor(BiConsumer<Channel, byte[]> acceptor) {
+        readerAcceptor = acceptor;
+    }
+
+    void handOverReader(Channel channel, byte[] hello) {
+        BiConsumer<Channel, byte[]> acceptor = readerAcceptor;
+        if (acceptor == null || !handshakes.completeHandshake(channel)) {
+            throw new ConnectionException(
+                    Code.TOO_MANY_CONNECTIONS, "replicaId=%d accepts no reader now".formatted(replicaId));
+        }
+        acceptor.accept(channel, hello);
     }
 
     boolean isClosed() {

@@ -106,6 +106,12 @@ final class PeerConnection extends FramedConnection {
         } else if (!hasReceivedHello && type == FrameType.PEER_HELLO) {
             hasReceivedHello = true;
             handleHello(PeerHello.decode(payload));
+        } else if (!hasReceivedHello && dialler == null && type == FrameType.READER_HELLO) {
+            hasReceivedHello = true;
+            // The reader sends nothing more until it has an answer.
+            transport.handOverReader(channel, payload);
+            stopTicker();
+            channel.pipeline().remove(this);
         } else if (lane == null || type != FrameType.PING) {
             throw createUnexpectedFrameError(type);
         }

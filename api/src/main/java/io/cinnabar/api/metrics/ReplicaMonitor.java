@@ -5,7 +5,7 @@ import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.admin.ClusterHealth;
-import io.cinnabar.replica.Replica;
+import io.cinnabar.replica.MonitoredReplica;
 import io.cinnabar.replica.status.LatencyHistogram;
 import io.cinnabar.replica.status.ReplicaDiagnostics;
 import java.time.Instant;
@@ -34,7 +34,7 @@ public final class ReplicaMonitor {
         REPORT
     }
 
-    private final Replica replica;
+    private final MonitoredReplica replica;
     private final PeerTransport transport;
     private final int replicaId;
     private final int replicaCount;
@@ -53,7 +53,7 @@ public final class ReplicaMonitor {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("reports").daemon().factory());
 
-    public ReplicaMonitor(Replica replica, PeerTransport transport, int replicaId, int replicaCount) {
+    public ReplicaMonitor(MonitoredReplica replica, PeerTransport transport, int replicaId, int replicaCount) {
         this.replica = replica;
         this.transport = transport;
         this.replicaId = replicaId;

@@ -45,5 +45,9 @@ public enum FrameType {
      * the replica's id as a u8, and whether it accepts that token as a u8. If a u8 of 1 follows the hash, the response
      * continues with the replica count as a u8 and the machine's generation as an i64.
      */
-    TOKEN_CHECK
+    TOKEN_CHECK,
+    /** A {@code ReaderHello}: the first frame in each direction of a connection that a reader has dialled. */
+    READER_HELLO,
+    /** A {@code ReaderList}, sent whenever it changes to the clients that set {@code ClientHello.ACCEPTS_READERS}. */
+    READERS
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class SnapshotLeases {
 
     private long availableUndoBytes = Long.MAX_VALUE;
     private long nextUndoCheckNanos;
+    private int maxLeaseCount = Integer.MAX_VALUE;
 
     /** @param snapshotOpener opens a snapshot at the last dispatched entry, or returns null if it cannot be served */
     public SnapshotLeases(RecoveryContext context, Supplier<@Nullable Snapshot> snapshotOpener) {
@@ -50,12 +52,11 @@ public final class SnapshotLeases {
         nextUndoCheckNanos = context.getNanos();
     }
 
-    public void handleMarker(LogEntry entry) {
+    public void handleMarker(LogEntry entry, IntPredicate isServedRequester) {
         try {
             SnapshotMarker marker = SnapshotMarker.decode(entry.payload());
-            int requesterId = marker.requesterId();
-            if (requesterId != context.replicaId() && requesterId >= 1 && requesterId <= context.replicaCount()) {
-                open(requesterId, marker.sessionId());
+            if (isServedRequester.test(marker.requesterId())) {
+                open(marker.requesterId(), marker.sessionId());
             }
         } catch (MalformedMessageException e) {
             LOGGER.warn("ignored the snapshot marker at index={}: {}", entry.index(), e.getMessage());
@@ -79,6 +80,7 @@ public final class SnapshotLeases {
             details.keepBufferedDetails(snapshot.getPoint().position());
             snapshot.releaseDetails();
             lease.sendOffer(/* includesImageList= */ true);
+            closeExcessLeases();
         });
     }
 
@@ -102,6 +104,24 @@ public final class SnapshotLeases {
 
     public void release(int peerId, long sessionId) {
         closeLeases(lease -> lease.peerId == peerId && lease.sessionId == sessionId);
+    }
+
+    /** Makes the leases beyond the oldest {@code count} end once they have reported their digest. */
+    public void setMaxLeaseCount(int count) {
+        maxLeaseCount = count;
+        closeExcessLeases();
+    }
+
+    /** Returns whether the peer has a lease, or would keep a new one. */
+    public boolean canHoldFor(int peerId) {
+        return leases.size() < maxLeaseCount || isHeldFor(peerId);
+    }
+
+    private void closeExcessLeases() {
+        if (leases.size() > maxLeaseCount) {
+            List<Lease> excess = List.copyOf(leases.subList(maxLeaseCount, leases.size()));
+            closeLeases(lease -> excess.contains(lease) && lease.isOffered);
+        }
     }
 
     public boolean isEmpty() {
@@ -203,6 +223,7 @@ public final class SnapshotLeases {
         private final Snapshot snapshot;
         private long renewalNanos = context.getNanos();
         private boolean isRenewed;
+        private boolean isOffered;
         private final BitSet releasedPartitions = new BitSet();
 
         Lease(int peerId, long sessionId, Snapshot snapshot) {
@@ -221,6 +242,7 @@ public final class SnapshotLeases {
                         includesImageList ? ImageList.describeSnapshot(snapshot) : ImageList.EMPTY,
                         includesImageList ? context.host().getHistory().listTermEnds() : List.of());
                 context.sendMessage(peerId, offer);
+                isOffered = true;
             }
         }
 

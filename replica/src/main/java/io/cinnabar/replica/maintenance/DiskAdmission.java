@@ -56,7 +56,7 @@ public final class DiskAdmission {
     }
 
     /** Follows each measurement of the disk. Only a replica that {@code isVoting} can be part of a majority. */
-    void update(DiskBudget budget, boolean isLogOutOfSpace, boolean isVoting) {
+    public void update(DiskBudget budget, boolean isLogOutOfSpace, boolean isVoting) {
         if (isVoting) {
             broadcastReport(isLogOutOfSpace ? Long.MIN_VALUE : budget.getUsableBytes());
         }

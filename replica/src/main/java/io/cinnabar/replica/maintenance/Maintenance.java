@@ -1,14 +1,12 @@
 package io.cinnabar.replica.maintenance;
 
-import io.cinnabar.consensus.Raft;
-import io.cinnabar.consensus.Role;
-import io.cinnabar.consensus.VotingState;
 import io.cinnabar.engine.partition.MemoryUsage;
+import io.cinnabar.recovery.LogView;
 import io.cinnabar.recovery.Recovery;
+import io.cinnabar.replica.ManagedLog;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.ReplicaObserver;
 import io.cinnabar.replica.ReplicaSettings;
-import io.cinnabar.replica.request.ProposalRouter;
 import io.cinnabar.replica.state.StateApplier;
 import io.cinnabar.replica.state.StateHolder;
 import io.cinnabar.replica.storage.DiskBudget;
@@ -31,12 +29,12 @@ public final class Maintenance {
     private final ReplicaStorage storage;
     private final StateHolder state;
     private final Consumer<String> damageListener;
-    private final ProposalRouter proposals;
+    private final ManagedLog log;
     private final MarkerScheduler markers;
     private final DiskMonitor disk;
     private final PurgeScheduler purges;
     private final MemoryMonitor memory;
-    private final DiskAdmission admission;
+    private final Consumer<DiskBudget> budgetListener;
     private final SpaceCheckpoints spaceCheckpoints;
 
     private volatile MemoryLimit memoryLimit = MemoryLimit.NONE;
@@ -52,30 +50,30 @@ public final class Maintenance {
             ReplicaSettings settings,
             ReplicaStorage storage,
             StateHolder state,
-            ProposalRouter proposals,
+            ManagedLog log,
             Executor core,
             ReplicaObserver observer,
             Consumer<String> damageListener,
-            DiskAdmission admission) {
-        this.admission = admission;
+            Consumer<DiskBudget> budgetListener) {
+        this.budgetListener = budgetListener;
         spaceCheckpoints = new SpaceCheckpoints(settings.maintenance(), storage, state);
         minFreeBytes = settings.maintenance().minFreeBytes();
         background = environment.executors().background();
         this.storage = storage;
         this.state = state;
-        this.proposals = proposals;
+        this.log = log;
         this.damageListener = damageListener;
         markers = new MarkerScheduler(
                 settings.maintenance(),
                 settings.log().retentionBytes(),
-                proposals::propose,
-                proposals::getFormatVersion);
+                log::proposeMarker,
+                environment.version()::getCurrent);
         disk = new DiskMonitor(
                 environment,
                 settings,
                 storage,
                 core,
-                () -> proposals.propose(EntryType.CHECKPOINT, new byte[0]),
+                () -> log.proposeMarker(EntryType.CHECKPOINT, new byte[0]),
                 state::reportLostDetails,
                 this::applyDiskBudget);
         purges = new PurgeScheduler(environment, settings.maintenance(), storage, core, observer);
@@ -89,8 +87,8 @@ public final class Maintenance {
         spaceCheckpoints.onDispatched(entry);
     }
 
-    public void tick(long nowNanos, long logTime, StateApplier applier, Recovery recovery, Raft raft) {
-        boolean isLeader = raft.getRole() == Role.LEADER;
+    public void tick(long nowNanos, long logTime, StateApplier applier, Recovery recovery) {
+        boolean isLeader = log.isLeader();
         MemoryUsage usage = state.getEngine().getMemoryUsage();
         memory.updatePartitions(memoryLimit, usage, state.getEngine()::listImageSpace, nowNanos);
         memory.update(memoryLimit.computeUtilization(usage), nowNanos);
@@ -107,13 +105,10 @@ public final class Maintenance {
         disk.tick(nowNanos, applier.isCurrent());
         if (isBudgetNew) {
             isBudgetNew = false;
-            admission.update(
-                    budget,
-                    storage.log().isOutOfSpace(),
-                    raft.getVotingState().isVoting() && !raft.isBehindLeaderTail());
+            budgetListener.accept(budget);
         }
         if (isWriteRefused && !applier.isBasedOnCheckpoint() && !recovery.isTransferProgressing()) {
-            makeRoomForTransfer(raft, recovery);
+            makeRoomForTransfer(log.getView(), recovery);
         }
         isWriteRefused = false;
         if (applier.isCurrent()) {
@@ -122,8 +117,7 @@ public final class Maintenance {
                 applier.storeCheckpointNow();
             }
             if (isLeader) {
-                markers.proposeDueMarkers(
-                        recovery.isPeerRecovering() && !isHeadroomInUse(), proposals.hasQueuedSweep());
+                markers.proposeDueMarkers(recovery.isPeerRecovering() && !isHeadroomInUse(), log.hasQueuedSweep());
             } else if (recovery.isPeerRecovering() && isDiskSpaceLow()) {
                 markers.proposeCheckpointIfDue(false);
             }
@@ -186,22 +180,20 @@ public final class Maintenance {
     }
 
     /** Deletes a checkpoint that is part of no complete copy, unless the disk is too small even without it. */
-    private void makeRoomForTransfer(Raft raft, Recovery recovery) {
+    private void makeRoomForTransfer(LogView view, Recovery recovery) {
         CheckpointStore store = storage.checkpoints();
-        boolean isIncomplete = raft.getGapIndex() > store.getPoint().index() || recovery.isRepairing();
+        boolean isIncomplete = view.gapIndex() > store.getPoint().index() || recovery.isRepairing();
         if (budget.isShortWithout(store.getDiskBytes())) {
             return;
         }
         if (!isIncomplete) {
-            VotingState votingState = raft.getVotingState();
-            boolean mayBeCopy = votingState == VotingState.UNCONFIRMED_COPY || votingState == VotingState.STALE;
-            if (mayBeCopy && raft.isBehindLeaderTail() && raft.getLeaderId() != Raft.NO_REPLICA) {
+            if (log.mayBeCopy() && view.isBehindLeaderTail() && view.hasLeader()) {
                 // A copy may not skip, so it must durably stop counting before its checkpoint can go.
                 damageListener.accept("the transfer does not fit beside the checkpoint of a copied directory");
             }
             return;
         }
-        if (!raft.isMetadataDurable()) {
+        if (!view.isGapDurable()) {
             return;
         }
         if (recovery.isRepairing()) {

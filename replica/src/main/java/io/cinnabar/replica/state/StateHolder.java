@@ -376,7 +376,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     }
 
     /** A forced vote clears the need for a repair, and no checksum would reveal this damage again. */
-    private void reportDivergence(String cause) {
+    public void reportDivergence(String cause) {
         events.discardEvents();
         damageListener.accept(cause);
         environment.executors().background().execute(() -> {

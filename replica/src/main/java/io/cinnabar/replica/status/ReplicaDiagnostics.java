@@ -5,8 +5,10 @@ import io.cinnabar.engine.HotSegment;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.replica.maintenance.Maintenance;
 import io.cinnabar.replica.maintenance.MemoryLimit;
 import io.cinnabar.replica.maintenance.MemoryPressure;
+import io.cinnabar.replica.storage.ReplicaStorage;
 import java.util.List;
 
 /**
@@ -32,6 +34,28 @@ public record ReplicaDiagnostics(
         byte[] segmentMap) {
 
     public static final int MAX_HOT_SEGMENT_COUNT = 8;
+
+    public static ReplicaDiagnostics measure(
+            ReplicaStatus status,
+            int leaderChangeCount,
+            Engine engine,
+            ReplicaStorage storage,
+            Maintenance maintenance,
+            LatencyHistogram logSyncDurations) {
+        return new ReplicaDiagnostics(
+                status,
+                leaderChangeCount,
+                engine.isStarted() ? engine.getDispatchedPoint().position() - status.position() : 0,
+                storage.checkpoints().getPoint().logTime(),
+                maintenance.getDiskMonitor().getFreeBytes(),
+                engine.getMemoryUsage(),
+                maintenance.getMemoryLimit(),
+                maintenance.getMemoryMonitor().getPressure(),
+                maintenance.getMemoryMonitor().countFullPartitions(),
+                logSyncDurations,
+                engine.getHotSegments(MAX_HOT_SEGMENT_COUNT),
+                mapPartitions(engine));
+    }
 
     public static byte[] mapPartitions(Engine engine) {
         byte[] percentages = new byte[engine.isStarted() ? Partition.COUNT : 0];

@@ -1,5 +1,6 @@
 package io.cinnabar.transport.security;
 
+import io.cinnabar.protocol.wire.ReaderIds;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,7 +15,7 @@ public record ReplicaSubject(UUID clusterId, int replicaId, long generation) {
 
     public X500Principal toPrincipal() {
         String unit = generation == 0 ? "" : ", OU=generation-" + generation;
-        return new X500Principal("CN=replica-" + replicaId + unit + ", O=" + clusterId);
+        return new X500Principal("CN=" + ReaderIds.formatName(replicaId) + unit + ", O=" + clusterId);
     }
 
     /** Returns whether {@code principal} is this replica's, with at least this generation. */
