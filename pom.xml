@@ -23,6 +23,7 @@
     <module>engine</module>
     <module>checkpoint</module>
     <module>recovery</module>
+    <module>inventory-state</module>
     <module>inventory</module>
     <module>client</module>
     <module>transport</module>

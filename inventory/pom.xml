@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.cinnabar</groupId>
-      <artifactId>cinnabar-engine</artifactId>
+      <artifactId>cinnabar-inventory-state</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

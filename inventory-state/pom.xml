@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cinnabar</groupId>
+    <artifactId>cinnabar</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>cinnabar-inventory-state</artifactId>
+  <description>How an image stores departures and bookings.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.cinnabar</groupId>
+      <artifactId>cinnabar-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
