@@ -10,6 +10,16 @@ spec:
   publishNotReadyAddresses: true
   selector: {app: cinnabar}
 ---
+# A drain takes one replica at a time, which leaves room for one more failure.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: cinnabar
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: cinnabar}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -28,6 +38,7 @@ spec:
       securityContext:
         runAsNonRoot: true
         runAsUser: 7100
+        seccompProfile: {type: RuntimeDefault}
         fsGroup: 7100
         # The default changes every file at each mount, which looks like a restore after a node's crash.
         fsGroupChangePolicy: OnRootMismatch
@@ -37,6 +48,14 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: cinnabar}
+      # 2+2+1, so that no zone holds a majority.
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: cinnabar}
       containers:
         - name: replica
           image: cinnabar
@@ -48,9 +67,21 @@ spec:
             capabilities:
               drop: [ALL]
           resources:
+            requests: {cpu: 8}
             limits: {memory: 32Gi}
+          # The first start on a copied volume verifies the whole checkpoint before it opens the port.
+          startupProbe:
+            httpGet: {path: /livez, port: 7102, scheme: HTTPS}
+            periodSeconds: 1
+            timeoutSeconds: 6
+            failureThreshold: 900
+          livenessProbe:
+            httpGet: {path: /livez, port: 7102, scheme: HTTPS}
+            timeoutSeconds: 6
           readinessProbe:
             httpGet: {path: /readyz, port: 7102, scheme: HTTPS}
+            periodSeconds: 2
+            timeoutSeconds: 6
           volumeMounts:
             - {name: data, mountPath: /var/lib/cinnabar}
             - {name: temporary, mountPath: /tmp}

@@ -12,12 +12,14 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/*.sh</include>
+        <include>examples/python/*</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
       </includes>
       <excludes>
         <exclude>bin/test</exclude>
+        <exclude>bin/record-fixtures</exclude>
       </excludes>
     </fileSet>
     <fileSet>
