@@ -49,6 +49,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public long measureSharedOpaqueIdBytes(Segment segment) {
+        return delegate.measureSharedOpaqueIdBytes(segment);
+    }
+
+    @Override
     public boolean isLargeRead(byte[] array, int offset) {
         return delegate.isLargeRead(array, offset);
     }

@@ -51,6 +51,11 @@ public interface StateMachine {
         return 0;
     }
 
+    /** Is {@link #measureOpaqueIdBytes} for an existing shared segment. */
+    default long measureSharedOpaqueIdBytes(Segment segment) {
+        return 0;
+    }
+
     /**
      * Returns whether a valid read is a scan: it has one key, and is executed once for each segment of a page that
      * starts at that key, all at one log position. {@code SegmentScan} defines the order and the combined result.

@@ -175,8 +175,21 @@ class TimedIdTests extends InventoryTestBase {
         }
         inventory.engine.sweepAll(inventory.now);
         assertThat(inventory.engine.getMemoryUsage().opaqueIdBytes())
+                .as("one result, one request record and one used id")
+                .isBetween(80L + 16 + 8, 140L + 16 + 8);
+        inventory.now += Duration.ofDays(31).toMillis();
+        inventory.engine.sweepAll(inventory.now);
+        assertThat(inventory.engine.getMemoryUsage().opaqueIdBytes())
                 .as("one request record and one used id")
                 .isEqualTo(16 + 8);
+    }
+
+    @Test
+    void resultsUnderLongLivedTimedKeysDoNotUseTheBudget() {
+        inventory.executeEncoded(
+                encodeKeyedSale(createBuy(createTimedId(Duration.ofDays(1).toSeconds()))), true);
+        inventory.engine.sweepAll(inventory.now);
+        assertThat(inventory.engine.getMemoryUsage().opaqueIdBytes()).isZero();
     }
 
     /** Each sale is repeated at random ages, with and without its key, while ids of mixed lifetimes share the chunks. */

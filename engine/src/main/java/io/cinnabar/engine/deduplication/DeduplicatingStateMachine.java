@@ -120,6 +120,11 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     }
 
     @Override
+    public long measureSharedOpaqueIdBytes(Segment segment) {
+        return ResultStore.measureOpaqueIdBytes(segment);
+    }
+
+    @Override
     public void buildSharedIndexes(Segment segment, long logTime) {
         if (segment.getRoot() != Image.NULL) {
             results.buildIndex(segment, logTime);

@@ -4,6 +4,7 @@ import io.cinnabar.engine.image.Image;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.CommandFingerprints;
+import io.cinnabar.protocol.TimedIds;
 
 /**
  * The layout of a stored result. Records are not aligned.
@@ -85,6 +86,10 @@ final class ResultRecords {
         return image.getLong(record + ID_LOW_OFFSET) == idLow
                 && image.getLong(record + ID_HIGH_OFFSET) == idHigh
                 && (image.getLong(record) == key || isCompact(getFields(image, record)));
+    }
+
+    static boolean hasTimedId(Image image, int record) {
+        return TimedIds.isTimed(image.getLong(record + ID_HIGH_OFFSET));
     }
 
     static int computeHash(Image image, int record) {

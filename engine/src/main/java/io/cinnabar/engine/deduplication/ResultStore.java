@@ -57,6 +57,10 @@ public final class ResultStore {
 
     private static final int MAX_CHUNKS_PER_COMMAND = 8;
 
+    /** Is below the shortest retention under an opaque key, and above the Java client's default for a caller's id. */
+    private static final long MIN_BUDGETED_LIFETIME_MILLIS =
+            Duration.ofMinutes(5).toMillis();
+
     private final ResultIndex index = new ResultIndex();
 
     // For each command that is being prefetched: its partition, and its queue or that queue's last chunk.
@@ -179,6 +183,26 @@ public final class ResultStore {
                 consumer.accept(ResultRecords.read(image, record));
             }
         });
+    }
+
+    /**
+     * Estimates the bytes of the results under opaque request ids that are kept for {@link #MIN_BUDGETED_LIFETIME_MILLIS}.
+     * The first record of a chunk stands for all, since reading each would stall the partition ten times as long.
+     */
+    static long measureOpaqueIdBytes(Segment segment) {
+        Image image = segment.getImage();
+        int root = segment.getRoot();
+        long byteCount = 0;
+        for (int queue = locateQueue(root, MIN_BUDGETED_LIFETIME_MILLIS);
+                queue < root + ROOT_BYTES;
+                queue += QUEUE_BYTES) {
+            for (int chunk = image.getInt(queue); chunk != Image.NULL; chunk = image.getInt(chunk + NEXT_OFFSET)) {
+                if (!ResultRecords.hasTimedId(image, chunk + CHUNK_HEADER_BYTES)) {
+                    byteCount += image.getChar(chunk + LENGTH_OFFSET) - CHUNK_HEADER_BYTES;
+                }
+            }
+        }
+        return byteCount;
     }
 
     static int getChunkBytes(Segment segment) {

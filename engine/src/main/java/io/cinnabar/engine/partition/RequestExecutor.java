@@ -83,10 +83,12 @@ public final class RequestExecutor {
             Segment segment = context.getSegment(0);
             opaqueIdBytes += segment.getRoot() == Image.NULL ? 0 : stateMachine.measureOpaqueIdBytes(segment);
         }
-        partition.setOpaqueIdBytes(opaqueIdBytes);
         context.begin(RequestContext.Kind.SWEEP, NO_BYTES, logTime, formatVersion, releasePosition);
         context.declareShared(partitionNumber);
         stateMachine.sweepShared(context);
+        Segment shared = context.getSharedSegment();
+        opaqueIdBytes += shared.getRoot() == Image.NULL ? 0 : stateMachine.measureSharedOpaqueIdBytes(shared);
+        partition.setOpaqueIdBytes(opaqueIdBytes);
         partition.getImage().trim();
     }
 

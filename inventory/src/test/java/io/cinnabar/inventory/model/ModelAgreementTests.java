@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** Compares every reply of the state machine with that of the naive model. {@code -Dmodel.seeds=N} runs more seeds. */
@@ -38,7 +39,7 @@ class ModelAgreementTests {
     private static final EnumSet<Opcode> UNMODELED_OPCODES =
             EnumSet.of(Opcode.SCAN_DEPARTURES, Opcode.SCAN_BOOKINGS, Opcode.GET_STORED_DEFINITION);
 
-    private record Request(Command<?> command, long requestId, long deadline) {}
+    private record Request(Command<?> command, UUID requestId, long deadline) {}
 
     private final Set<Object> observedOutcomes = new HashSet<>();
 
@@ -51,7 +52,7 @@ class ModelAgreementTests {
         }
         assertThat(observedOutcomes)
                 .containsAll(EnumSet.complementOf(EnumSet.of(Cause.STORAGE_FULL, Cause.KEY_COLLISION)))
-                .containsAll(EnumSet.complementOf(EnumSet.of(ResultCode.RESULT_STORE_FULL, ResultCode.ID_EXPIRED)))
+                .containsAll(EnumSet.complementOf(EnumSet.of(ResultCode.RESULT_STORE_FULL)))
                 .contains((Object[]) Command.BookingUpdate.class.getPermittedSubclasses())
                 .contains((Object[]) Command.DepartureCommand.class.getPermittedSubclasses())
                 .contains((Object[]) Query.class.getPermittedSubclasses())
@@ -104,7 +105,8 @@ class ModelAgreementTests {
                         default -> random.nextInt(2000);
                     };
             if (requests.isEmpty() || random.nextInt(5) > 0) {
-                requests.add(new Request(generator.createCommand(), random.nextLong(), deadline));
+                UUID requestId = new UUID(generator.createIdHigh(), random.nextLong());
+                requests.add(new Request(generator.createCommand(), requestId, deadline));
                 return requests.getLast();
             }
             Request earlier = requests.get(Math.max(0, requests.size() - 1 - random.nextInt(30)));
@@ -118,7 +120,8 @@ class ModelAgreementTests {
         private void compareCommand(int step, Request request) {
             Command<?> command = request.command();
             ByteWriter envelope = new ByteWriter();
-            command.encode(envelope, request.requestId(), ~request.requestId(), request.deadline());
+            UUID id = request.requestId();
+            command.encode(envelope, id.getMostSignificantBits(), id.getLeastSignificantBits(), request.deadline());
             ByteWriter result = new ByteWriter();
             engine.executeCommand(envelope.finish(), 0, now, result);
             Reply expected = resultStore.executeCommand(

@@ -2,9 +2,11 @@ package io.cinnabar.inventory.model;
 
 import static io.cinnabar.inventory.model.RejectedException.rejectIf;
 
+import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The used ids and forwards of all departures, as docs/inventory.md describes them, without their limits. */
 final class ModelHistory {
@@ -24,6 +27,9 @@ final class ModelHistory {
 
     /** The largest number of departures that a booking had when its id was recorded. */
     private final Map<Key, Integer> departureCounts = new HashMap<>();
+
+    /** The same for retirements, whose records outlast a timed id. */
+    private final Map<Key, Integer> retiredDepartureCounts = new HashMap<>();
 
     private final Map<Key, Forward> forwards = new HashMap<>();
 
@@ -42,7 +48,7 @@ final class ModelHistory {
 
     void recordRetirement(long segmentKey, ModelBooking booking) {
         if (booking.status == BookingStatus.PURCHASED) {
-            recordUse(booking.id, Set.of(segmentKey), booking.coachMasks.size());
+            retiredDepartureCounts.merge(new Key(segmentKey, booking.id), booking.coachMasks.size(), Math::max);
             if (booking.coachMasks.size() > 1) {
                 forwards.putIfAbsent(
                         new Key(segmentKey, booking.id),
@@ -51,12 +57,12 @@ final class ModelHistory {
         }
     }
 
-    void checkUnused(BookingId id, Set<Long> segmentKeys) {
+    void checkUnused(BookingId id, Set<Long> segmentKeys, long now) {
         List<Long> keys = List.copyOf(segmentKeys);
         rejectIfMoved(id, keys, Cause.BOOKING_MOVED);
         rejectIf(
                 findForward(id, keys).isPresent()
-                        || findDepartureCount(id, keys).isPresent(),
+                        || findDepartureCount(id, keys, now).isPresent(),
                 Cause.BOOKING_ENDED);
     }
 
@@ -65,12 +71,21 @@ final class ModelHistory {
     }
 
     /** Returns whether a booking that was not found has ended, and had no departure beyond those of the reference. */
-    boolean hasEndedWithin(BookingReference reference) {
+    boolean hasEndedWithin(BookingReference reference, long now) {
         List<Long> keys = listKeys(reference);
         return findForward(reference.id(), keys)
                 .map(forward -> keys.containsAll(listKeys(forward.reference())))
-                .or(() -> findDepartureCount(reference.id(), keys).map(count -> count <= keys.size()))
-                .orElse(false);
+                .or(() -> findDepartureCount(reference.id(), keys, now).map(count -> count <= keys.size()))
+                .orElse(isExpired(reference.id(), now) && isIssued(reference));
+    }
+
+    private static boolean isExpired(BookingId id, long now) {
+        return TimedIds.isTimed(id.high()) && now > TimedIds.getExpiryTime(id.high());
+    }
+
+    /** A reference that a caller builds from an id declares all coaches. */
+    private static boolean isIssued(BookingReference reference) {
+        return reference.keys().stream().noneMatch(key -> key.coachMask() == Parts.ALL_COACHES);
     }
 
     private void rejectIfMoved(BookingId id, List<Long> keys, Cause cause) {
@@ -88,9 +103,11 @@ final class ModelHistory {
                 .max(Comparator.comparingInt(Forward::version));
     }
 
-    private Optional<Integer> findDepartureCount(BookingId id, List<Long> keys) {
+    private Optional<Integer> findDepartureCount(BookingId id, List<Long> keys, long now) {
         return keys.stream()
-                .map(segmentKey -> departureCounts.get(new Key(segmentKey, id)))
+                .map(segmentKey -> new Key(segmentKey, id))
+                .flatMap(key -> Stream.of(
+                        retiredDepartureCounts.get(key), isExpired(id, now) ? null : departureCounts.get(key)))
                 .filter(Objects::nonNull)
                 .max(Comparator.naturalOrder());
     }

@@ -204,7 +204,7 @@ final class ModelInventory {
             case Command.Hold hold -> createBooking(hold, booking -> booking.setExpiry(now, hold.holdMillis()));
             case Command.Buy buy -> createBooking(buy, booking -> booking.purchase(buy.details(), now));
             case Command.EraseDetails erase
-            when findBooking(erase.reference()) == null && history.hasEndedWithin(erase.reference()) ->
+            when findBooking(erase.reference()) == null && history.hasEndedWithin(erase.reference(), now) ->
                 new Receipt(erase.reference(), BookingStatus.CANCELLED, 0, 0, List.of());
             case Command.BookingUpdate update -> updateBooking(update);
             case Command.LoadDeparture load -> loadDeparture(load.definition(), null, List.of());
@@ -255,7 +255,7 @@ final class ModelInventory {
         ModelBooking booking = new ModelBooking(command.getBookingId());
         initializer.accept(booking);
         checkDuplicates(booking, command);
-        history.checkUnused(booking.id, collectDeclaredMasks(command).keySet());
+        history.checkUnused(booking.id, collectDeclaredMasks(command).keySet(), now);
         return completeCommand(booking, replaceLines(booking, Command.ALL_LINES, command));
     }
 

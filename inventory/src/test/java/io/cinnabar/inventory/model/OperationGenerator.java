@@ -1,5 +1,6 @@
 package io.cinnabar.inventory.model;
 
+import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Cancellation;
@@ -48,17 +49,19 @@ final class OperationGenerator {
     private final List<BookingReference> earlierReferences = new ArrayList<>();
     private final Map<DepartureId, Optional<DepartureState>> earlierStates = new HashMap<>();
     private final boolean hasLargeDepartures;
-    private long now;
+    private final int timedIdPercent;
+    private long now = START_TIME;
 
     OperationGenerator(Random random, ModelInventory model) {
         this.random = random;
         this.model = model;
+        timedIdPercent = chooseOne(List.of(0, 30, 90));
         hasLargeDepartures = random.nextInt(4) == 0;
         departures = IntStream.range(0, chooseOne(List.of(2, 3, 10)))
                 .mapToObj(index -> new DepartureId("T" + index, FIRST_DATE.plusDays(chooseOne(List.of(0, 1, 1, 1)))))
                 .toList();
-        bookingIds = new ArrayList<>(createList(
-                chooseOne(List.of(3, 12, 80)), () -> new BookingId(random.nextInt(3) - 1, random.nextLong())));
+        bookingIds = new ArrayList<>(
+                createList(chooseOne(List.of(3, 12, 80)), () -> new BookingId(createIdHigh(), random.nextLong())));
     }
 
     /** Returns the next log time: often one at which a result changes, or a millisecond before. */
@@ -66,6 +69,10 @@ final class OperationGenerator {
         now = logTime + (isChosen(50) ? 0 : random.nextInt(100));
         if (isChosen(2)) {
             List<Long> boundaries = new ArrayList<>(List.of(now + random.nextInt(15_000)));
+            long idHigh = chooseOne(bookingIds).high();
+            if (TimedIds.isTimed(idHigh) && TimedIds.getExpiryTime(idHigh) < now + 60_000) {
+                boundaries.add(TimedIds.getExpiryTime(idHigh) + 1);
+            }
             chooseBooking()
                     .ifPresent(booking -> boundaries.addAll(
                             List.of(booking.expiryTime, booking.expiryTime + booking.retentionMillis)));
@@ -380,11 +387,20 @@ final class OperationGenerator {
                 .toList();
     }
 
+    /** Returns the high half of an opaque id, or of a timed one that expires soon or near the end of the window. */
+    long createIdHigh() {
+        if (!isChosen(timedIdPercent)) {
+            return random.nextInt(3) - 1;
+        }
+        long lifetimeSeconds = isChosen(5) ? TimedIds.MAX_LIFETIME.toSeconds() : random.nextInt(isChosen(70) ? 4 : 60);
+        return TimedIds.createHigh(now / 1000 + lifetimeSeconds + random.nextInt(2));
+    }
+
     /** An id is used up once its booking ends, so most new bookings replace one. */
     private BookingId createBookingId() {
         int index = random.nextInt(bookingIds.size());
         if (isChosen(60)) {
-            bookingIds.set(index, new BookingId(random.nextInt(3) - 1, random.nextLong()));
+            bookingIds.set(index, new BookingId(createIdHigh(), random.nextLong()));
         }
         return bookingIds.get(index);
     }

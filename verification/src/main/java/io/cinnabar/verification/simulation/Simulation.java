@@ -30,6 +30,8 @@ public final class Simulation {
     /** One seed in this many spreads the replicas over sites. */
     private static final int SITES_SEED_PERIOD = 4;
 
+    private static final int TIMED_IDS_SEED_PERIOD = 3;
+
     /** Above the log's highest write rate, since no replica can catch up over a slower link. */
     private static final long FAULTLESS_BULK_BYTES_PER_SECOND = 1_000_000;
 
@@ -67,7 +69,7 @@ public final class Simulation {
             if (seed % SITES_SEED_PERIOD == SITES_SEED_PERIOD - 1) {
                 cluster.drawSites();
             }
-            runCluster(cluster, hasUpgrade);
+            runCluster(cluster, hasUpgrade, seed % TIMED_IDS_SEED_PERIOD == 0);
         } catch (Violation e) {
             violation = e;
         } catch (RuntimeException e) {
@@ -77,7 +79,7 @@ public final class Simulation {
         return new Outcome(seed, context.events().getFingerprint(), context.counters(), violation);
     }
 
-    private static void runCluster(SimulatedCluster cluster, boolean hasUpgrade) {
+    private static void runCluster(SimulatedCluster cluster, boolean hasUpgrade, boolean hasTimedIds) {
         SimulationContext context = cluster.getContext();
         if (context.drawChance(0.5)) {
             cluster.getNetwork().setBulkBytesPerSecond(context.drawLogUniform(50_000, 2_000_000));
@@ -87,8 +89,8 @@ public final class Simulation {
             cluster.getNetwork().setDetailsDelayNanos(context.random().nextLong(200, 320) * EventQueue.MILLISECOND);
         }
         cluster.getMachines().forEach(SimulatedMachine::start);
-        Workload workload =
-                new Workload(context, (int) context.drawLogUniform(2, 24), (int) context.drawLogUniform(16, 2048));
+        Workload workload = new Workload(
+                context, (int) context.drawLogUniform(2, 24), (int) context.drawLogUniform(16, 2048), hasTimedIds);
         int clientCount = (int) context.drawLogUniform(2, 20);
         long intervalNanos =
                 clientCount * context.drawLogUniform(6 * EventQueue.MILLISECOND, 60 * EventQueue.MILLISECOND);

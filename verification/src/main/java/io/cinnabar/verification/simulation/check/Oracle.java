@@ -32,6 +32,9 @@ import java.util.function.Consumer;
  * the oracle is never behind a reply, and its index at the start of a request bounds that request's position from below.
  */
 public final class Oracle implements AutoCloseable {
+    /** The high half of a request id that is not timed. */
+    public static final long OPAQUE_ID_HIGH = 1;
+
     private final Counters counters;
     private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
     private final EventLedger events = new EventLedger();
@@ -78,12 +81,12 @@ public final class Oracle implements AutoCloseable {
 
     /** Gives the command a request id, and a deadline {@code windowMillis} after the current log time. */
     public TrackedCommand trackCommand(Command<?> command, long windowMillis) {
-        return trackCommand(command, false, windowMillis);
+        return trackCommand(command, false, OPAQUE_ID_HIGH, windowMillis);
     }
 
     /** Is {@link #trackCommand(Command, long)}, for a booking command in a {@link KeyedCommand} if {@code isKeyed}. */
-    public TrackedCommand trackCommand(Command<?> command, boolean isKeyed, long windowMillis) {
-        commands.add(new TrackedCommand(command, isKeyed, commands.size(), getLogTime() + windowMillis));
+    public TrackedCommand trackCommand(Command<?> command, boolean isKeyed, long idHigh, long windowMillis) {
+        commands.add(new TrackedCommand(command, isKeyed, idHigh, commands.size(), getLogTime() + windowMillis));
         return commands.getLast();
     }
 
@@ -229,6 +232,8 @@ public final class Oracle implements AutoCloseable {
     private void recordResult(TrackedCommand tracked, LogEntry entry, long deadline, byte[] resultBytes) {
         switch (tracked.recordExecution(entry, deadline, resultBytes)) {
             case NONE -> {}
+            case ID_EXPIRED -> counters.increment(Counter.EXPIRED_IDS);
+            case DEDUPLICATED_TIMED -> counters.increment(Counter.LATE_TIMED_RETRIES);
             case EXECUTED -> ledger.recordResult(tracked.getCommand(), tracked.decodeResult(resultBytes), entry);
             case DEDUPLICATED -> counters.increment(Counter.DEDUPLICATED_COMMANDS);
             case DEDUPLICATED_LATE -> counters.increment(Counter.LATE_KEYED_RETRIES);

@@ -6,6 +6,7 @@ import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.KeyedCommand;
@@ -25,14 +26,18 @@ public final class TrackedCommand {
         EXECUTED,
         DEDUPLICATED,
         /** It got the stored result of a keyed command after every earlier deadline. */
-        DEDUPLICATED_LATE
+        DEDUPLICATED_LATE,
+        /** The same under a timed request id, keyed or not. */
+        DEDUPLICATED_TIMED,
+        ID_EXPIRED
     }
 
     private record Execution(long index, byte[] result) {}
 
     private final Command<?> command;
     private final @Nullable KeyedCommand<DescribedReceipt> keyedCommand;
-    private final long requestId;
+    private final long idHigh;
+    private final long idLow;
     private final List<Execution> executions = new ArrayList<>(1);
     private byte[] envelope;
     private byte @Nullable [] storedResult;
@@ -44,9 +49,10 @@ public final class TrackedCommand {
     private int possibleAttemptCount;
 
     /** {@code isKeyed} wraps a booking command as the front ends do when their caller has chosen the request id. */
-    TrackedCommand(Command<?> command, boolean isKeyed, long requestId, long deadline) {
+    TrackedCommand(Command<?> command, boolean isKeyed, long idHigh, long idLow, long deadline) {
         this.command = command;
-        this.requestId = requestId;
+        this.idHigh = idHigh;
+        this.idLow = idLow;
         keyedCommand = isKeyed
                 ? KeyedCommand.Request.forBooking(((Command.BookingCommand) command).getBookingId(), 0, true)
                         .createExecution(command)
@@ -120,13 +126,20 @@ public final class TrackedCommand {
     Effect recordExecution(LogEntry entry, long deadline, byte[] result) {
         executions.add(new Execution(entry.index(), result));
         checkRefusals();
-        if (ResultCode.read(new ByteReader(result)) != ResultCode.EXECUTED) {
-            return Effect.NONE;
+        ResultCode code = ResultCode.read(new ByteReader(result));
+        checkExpiry(entry, code);
+        if (code != ResultCode.EXECUTED) {
+            return code == ResultCode.ID_EXPIRED ? Effect.ID_EXPIRED : Effect.NONE;
         }
+        boolean isTimed = TimedIds.isTimed(idHigh);
         boolean isLate = entry.logTime() > latestDeadline;
         latestDeadline = Math.max(latestDeadline, deadline);
         // A simulation is far shorter than the retention of a keyed result.
-        if (storedResult == null || (isLate && keyedCommand == null)) {
+        if (storedResult == null || (isLate && keyedCommand == null && !isTimed)) {
+            if (hasExpiredId(entry.logTime())) {
+                throw Invariant.APPLIED_ONCE.createViolation(
+                        "command=%s was executed under an expired id at index=%d", command, entry.index());
+            }
             Result<?> decoded = decodeResult(result);
             boolean isFinal = keyedCommand == null
                     || decoded.isAccepted()
@@ -138,7 +151,29 @@ public final class TrackedCommand {
             throw Invariant.APPLIED_ONCE.createViolation(
                     "command=%s has another result at index=%d", command, entry.index());
         }
-        return isLate ? Effect.DEDUPLICATED_LATE : Effect.DEDUPLICATED;
+        if (!isLate) {
+            return Effect.DEDUPLICATED;
+        }
+        return isTimed ? Effect.DEDUPLICATED_TIMED : Effect.DEDUPLICATED_LATE;
+    }
+
+    /** A result under a timed request id is returned until that id expires, and no id is refused before its expiry. */
+    private void checkExpiry(LogEntry entry, ResultCode code) {
+        boolean isResultRetained =
+                storedResult != null && TimedIds.isTimed(idHigh) && !TimedIds.isExpired(idHigh, entry.logTime());
+        if (isResultRetained
+                ? code != ResultCode.EXECUTED
+                : code == ResultCode.ID_EXPIRED && !hasExpiredId(entry.logTime())) {
+            throw Invariant.APPLIED_ONCE.createViolation(
+                    "command=%s has code=%s at index=%d, before its id expired", command, code, entry.index());
+        }
+    }
+
+    private boolean hasExpiredId(long logTime) {
+        return TimedIds.isExpired(idHigh, logTime)
+                || (command instanceof Command.BookingCommand creation
+                        && !(command instanceof Command.BookingUpdate)
+                        && TimedIds.isExpired(creation.getBookingId().high(), logTime));
     }
 
     /** Decodes a result whose code is {@link ResultCode#EXECUTED}. */
@@ -150,7 +185,7 @@ public final class TrackedCommand {
 
     private byte[] encodeEnvelope(long deadline) {
         ByteWriter writer = new ByteWriter();
-        getOperation().encode(writer, 1, requestId, deadline);
+        getOperation().encode(writer, idHigh, idLow, deadline);
         return writer.finish();
     }
 

@@ -1,6 +1,8 @@
 package io.cinnabar.verification.simulation.client;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
@@ -55,6 +57,7 @@ public final class Workload {
             Coach.createNumbered("3", "second", SEATS_PER_COACH));
 
     private static final double KEYED_PROBABILITY = 0.2;
+    private static final double TIMED_PROBABILITY = 0.7;
     private static final double LATE_RETRY_PROBABILITY = 0.15;
 
     /** What a client remembers of a booking, which may be outdated. */
@@ -68,10 +71,17 @@ public final class Workload {
     private final PriorityQueue<TrackedCommand> lateRetries =
             new PriorityQueue<>(Comparator.comparingLong(TrackedCommand::getDeadline));
     private final int maxDetailsBytes;
+    private final boolean hasTimedIds;
     private DepartureId lastRetiredDeparture;
     private int departureCommandCount;
 
     public Workload(SimulationContext context, int departureCount, int maxDetailsBytes) {
+        this(context, departureCount, maxDetailsBytes, /* hasTimedIds= */ false);
+    }
+
+    /** With {@code hasTimedIds}, most request ids and booking ids are timed, and many expire during the simulation. */
+    public Workload(SimulationContext context, int departureCount, int maxDetailsBytes, boolean hasTimedIds) {
+        this.hasTimedIds = hasTimedIds;
         this.context = context;
         this.maxDetailsBytes = maxDetailsBytes;
         random = context.random();
@@ -103,8 +113,9 @@ public final class Workload {
         }
         Command<?> command = drawCommand();
         boolean isBookingCommand = command instanceof Command.BookingCommand;
-        TrackedCommand tracked =
-                oracle.trackCommand(command, isBookingCommand && context.drawChance(KEYED_PROBABILITY), windowMillis);
+        boolean isKeyed = isBookingCommand && context.drawChance(KEYED_PROBABILITY);
+        long idHigh = isBookingCommand ? drawIdHigh(Oracle.OPAQUE_ID_HIGH) : Oracle.OPAQUE_ID_HIGH;
+        TrackedCommand tracked = oracle.trackCommand(command, isKeyed, idHigh, windowMillis);
         if (isBookingCommand && context.drawChance(LATE_RETRY_PROBABILITY)) {
             lateRetries.add(tracked);
         }
@@ -124,10 +135,18 @@ public final class Workload {
             int index = random.nextInt(bookings.size());
             return drawUpdate(random.nextInt(5) == 0 ? bookings.get(index) : bookings.remove(index));
         }
-        BookingId id = new BookingId(random.nextLong(), random.nextLong());
+        BookingId id = new BookingId(drawIdHigh(TimedIds.toOpaqueHigh(random.nextLong())), random.nextLong());
         return random.nextBoolean()
                 ? new Command.Buy(id, drawLines(), drawDetails())
                 : new Command.Hold(id, drawLines(), drawHoldMillis());
+    }
+
+    /** Returns {@code opaqueHigh}, or the high half of a timed id. */
+    private long drawIdHigh(long opaqueHigh) {
+        Oracle oracle = context.oracle();
+        return hasTimedIds && oracle.getFormatVersion() >= FormatVersion.V7 && context.drawChance(TIMED_PROBABILITY)
+                ? TimedIds.createHigh(oracle.getLogTime() / 1000 + context.drawLogUniform(1, 20))
+                : opaqueHigh;
     }
 
     Query<?> drawQuery() {
