@@ -81,5 +81,4 @@ run was stopped by a timeout during its verification, so it is unverified and la
 After their rejoins, both replicas spent over 20 s on [fetching events](bugs/events-fetched-a-block-per-round-trip.md), which is fixed. The scenario then
 looked for the leader's return too late to measure its gap, and now watches for both. On a loaded machine that gap was 177 and 208 ms, against a target of 100. With 100 MB of state and a lighter load on the machine, it was 66 to 139 ms in five runs.
 
-**Open.** In two runs on an overloaded machine, 7,199 and 10,170 commands failed as not applied, with a maximum latency of 10 s, and the worst second of the return had
-27% and 61% of the rate. Four other runs had none. A backlog in the generator is a guess.
+In two runs on an overloaded machine, the client [shed commands](bugs/short-slowdown-sheds-commands.md) at the site's return, which is fixed.

@@ -35,7 +35,8 @@ share and no forward mean that it ended. A reference that a caller builds from a
 `BOOKING_NOT_FOUND`. A retirement still writes used ids, for 90 days: they grow with the seats, and not with the commands.
 
 **The budget** is a quarter of the memory limit. Sweeps measure it outside the state, and the front end refuses, so execution does not
-depend on it. It omits results under opaque keys, which level off at 11 minutes of commands.
+depend on it. Results under opaque keys count too, since they are five times the records. The sweep samples the first record of each 1 KiB chunk in the
+queues of 5 minutes or more. A stored counter would be exact, but would miss the results of earlier versions.
 
 ## Results
 

@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Limits a client's requests to about what an overloaded cluster answers in one period, so that the excess fails at once.
  * A longer backlog would time out as a whole, with each request sent just too late. Only results drive it, so during an
- * outage requests still wait. Confined to the client's I/O thread.
+ * outage requests still wait. So they do during a slowdown of a few seconds, such as a rejoin: the permitted backlog starts at
+ * half of the request timeout, and falls by the time for which it stands. Confined to the client's I/O thread.
  */
 final class BacklogLimit {
     static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -14,13 +15,17 @@ final class BacklogLimit {
     static final int MIN_COUNT = 2048;
 
     private final int maxCount;
+    private final long maxBacklogNanos;
+    private long backlogNanos;
     private int count;
     private long periodStartNanos;
     private long lastResultNanos;
     private long resultCount;
     private boolean hasStandingBacklog;
 
-    BacklogLimit(int maxCount) {
+    BacklogLimit(int maxCount, long requestTimeoutNanos) {
+        this.maxBacklogNanos = Math.max(PERIOD_NANOS, requestTimeoutNanos / 2);
+        this.backlogNanos = maxBacklogNanos;
         this.maxCount = maxCount;
         this.count = maxCount;
     }
@@ -47,8 +52,12 @@ final class BacklogLimit {
         resultCount += requestCount;
         hasStandingBacklog &= hasBacklog && !followsPause;
         if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
+            long elapsedNanos = nowNanos - periodStartNanos;
+            backlogNanos = hasStandingBacklog
+                    ? Math.max(PERIOD_NANOS, backlogNanos - elapsedNanos)
+                    : Math.min(maxBacklogNanos, backlogNanos + elapsedNanos);
             long newCount =
-                    hasStandingBacklog ? resultCount * PERIOD_NANOS / (nowNanos - periodStartNanos) : 2L * count;
+                    hasStandingBacklog ? (long) ((double) resultCount * backlogNanos / elapsedNanos) : 2L * count;
             count = (int) Math.min(maxCount, Math.max(MIN_COUNT, newCount));
             periodStartNanos = nowNanos;
             resultCount = 0;

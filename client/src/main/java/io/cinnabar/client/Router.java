@@ -61,7 +61,8 @@ final class Router {
         this.queue = queue;
         this.membership = new Membership(settings, random);
         this.selector = new ReplicaSelector(membership.getEndpoints(), affinitySeed, random);
-        this.backlogLimit = new BacklogLimit(settings.maxInFlightRequests());
+        this.backlogLimit = new BacklogLimit(
+                settings.maxInFlightRequests(), settings.requestTimeout().toNanos());
         this.congestionWindow = new CongestionWindow(random);
         this.attemptTimeout = new AttemptTimeout(settings);
     }

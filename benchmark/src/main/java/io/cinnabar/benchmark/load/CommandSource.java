@@ -79,6 +79,9 @@ final class CommandSource extends RequestSource<PlannedCommand, Result<Receipt>>
             PlannedCommand planned, CinnabarException failure, long intendedNanos, long replyNanos, Interval interval) {
         seller.applyFailure(planned, failure.isOutcomeUnknown(), replyNanos);
         interval.increment(failure.isOutcomeUnknown() ? Counter.UNKNOWN : Counter.NOT_APPLIED);
+        if (failure.getReason() == CinnabarException.Reason.BACKPRESSURE) {
+            interval.increment(Counter.BACKPRESSURE);
+        }
         interval.recordLatency(Latency.FAILED_COMMAND, replyNanos - intendedNanos);
         // A burst can overload a replica, and the state would silently stay below its requested size.
         if (planned.kind() == PlannedCommand.Kind.BUY && !failure.isOutcomeUnknown()) {

@@ -10,6 +10,8 @@ public enum Counter {
     REJECTED,
     /** Commands that failed and were certainly not applied. */
     NOT_APPLIED,
+    /** Those of them that a client refused because of its backlog. */
+    BACKPRESSURE,
     /** Commands that failed with an unknown outcome. */
     UNKNOWN,
 

@@ -34,6 +34,7 @@ public final class LoadSummary {
                 .putShare("state_changing_share", sum.getCount(Counter.CHANGED), sum.getCompletedCount())
                 .putShare("sold_out_share", sum.getCount(Counter.SOLD_OUT), sum.getCompletedCount())
                 .put("not_applied_commands", sum.getCount(Counter.NOT_APPLIED))
+                .put("backpressure_commands", sum.getCount(Counter.BACKPRESSURE))
                 .put("unknown_commands", sum.getCount(Counter.UNKNOWN))
                 .put("p50_ms", sum.getPercentileMillis(Latency.COMMAND, 50))
                 .put("p99_ms", sum.getPercentileMillis(Latency.COMMAND, 99))

@@ -390,9 +390,9 @@ final class OperationGenerator {
     /** Returns the high half of an opaque id, or of a timed one that expires soon or near the end of the window. */
     long createIdHigh() {
         if (!isChosen(timedIdPercent)) {
-            return random.nextInt(3) - 1;
+            return random.nextInt(3) - 1L;
         }
-        long lifetimeSeconds = isChosen(5) ? TimedIds.MAX_LIFETIME.toSeconds() : random.nextInt(isChosen(70) ? 4 : 60);
+        long lifetimeSeconds = isChosen(5) ? TimedIds.MAX_LIFETIME.toSeconds() : random.nextLong(isChosen(70) ? 4 : 60);
         return TimedIds.createHigh(now / 1000 + lifetimeSeconds + random.nextInt(2));
     }
 
