@@ -31,6 +31,11 @@ public interface PeerTransport {
         }
     }
 
+    /** Is {@link #sendControl} to every other member. */
+    default void broadcastControl(CurrentMembership membership, byte[] message) {
+        membership.streamPeerIds().forEach(peerId -> sendControl(peerId, message));
+    }
+
     /** Announces a claim ahead of every later message. {@link PeerListener#onSuperseded} reports its loss. */
     default void claimReplicaId(ClaimKind kind) {}
 

@@ -1,6 +1,5 @@
 package io.cinnabar.cluster;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,19 +21,30 @@ public final class Topology {
         ELIGIBLE
     }
 
-    private final int replicaId;
-    private final Site[] sites;
-    private final Stage[] stages;
-    private final int[] roundTripMillis;
+    private static final class Peer {
+        Site site = Site.NONE;
+        Stage stage = Stage.SILENT;
+        int roundTripMillis;
+    }
 
+    private final int replicaId;
+    private final CurrentMembership membership;
+    private final PeerMap<Peer> peers;
+
+    /** Creates the topology of a cluster whose membership is the initial one. */
     public Topology(int replicaId, int replicaCount, Site ownSite) {
-        this.replicaId = replicaId;
-        sites = new Site[replicaCount];
-        stages = new Stage[replicaCount];
-        roundTripMillis = new int[replicaCount];
-        Arrays.fill(sites, Site.NONE);
-        Arrays.fill(stages, Stage.SILENT);
-        sites[replicaId - 1] = ownSite;
+        this(CurrentMembership.createInitial(replicaId, replicaCount), ownSite);
+    }
+
+    public Topology(CurrentMembership membership, Site ownSite) {
+        this.membership = membership;
+        replicaId = membership.getReplicaId();
+        peers = new PeerMap<>(membership, _ -> new Peer());
+        peers.get(replicaId).site = ownSite;
+    }
+
+    public CurrentMembership getMembership() {
+        return membership;
     }
 
     public int getReplicaId() {
@@ -42,11 +52,11 @@ public final class Topology {
     }
 
     public int getReplicaCount() {
-        return sites.length;
+        return membership.getMembers().size();
     }
 
     public IntStream streamPeerIds() {
-        return IntStream.rangeClosed(1, sites.length).filter(peerId -> peerId != replicaId);
+        return membership.streamPeerIds();
     }
 
     public Site getOwnSite() {
@@ -54,29 +64,29 @@ public final class Topology {
     }
 
     public Site getSite(int memberId) {
-        return sites[memberId - 1];
+        return peers.get(memberId).site;
     }
 
     public void setSite(int peerId, Site site) {
-        sites[peerId - 1] = site;
+        peers.get(peerId).site = site;
     }
 
     public Stage getStage(int peerId) {
-        return stages[peerId - 1];
+        return peers.get(peerId).stage;
     }
 
     public void setStage(int peerId, Stage stage) {
-        stages[peerId - 1] = stage;
+        peers.get(peerId).stage = stage;
     }
 
     public void setRoundTripMillis(int peerId, int millis) {
-        roundTripMillis[peerId - 1] = millis;
+        peers.get(peerId).roundTripMillis = millis;
     }
 
     /** Orders peer ids by their round trip, with silent peers last. All are equal in a cluster without sites. */
     public Comparator<Integer> createDistanceOrder() {
         return Comparator.comparingInt(
-                peerId -> getStage(peerId) == Stage.SILENT ? Integer.MAX_VALUE : roundTripMillis[peerId - 1]);
+                peerId -> getStage(peerId) == Stage.SILENT ? Integer.MAX_VALUE : peers.get(peerId).roundTripMillis);
     }
 
     /** Is false unless both have a known site. */
@@ -92,7 +102,7 @@ public final class Topology {
 
     /** Returns all replica ids, those that should lead first. */
     public List<Integer> listCampaignOrder() {
-        return IntStream.rangeClosed(1, sites.length)
+        return membership.getMembers().stream()
                 .boxed()
                 .sorted(Comparator.comparingInt(memberId -> getSite(memberId).leaderRank()))
                 .toList();

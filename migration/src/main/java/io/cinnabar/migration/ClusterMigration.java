@@ -1,7 +1,7 @@
 package io.cinnabar.migration;
 
 import io.cinnabar.backup.StoppedDirectories;
-import io.cinnabar.cluster.Quorum;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
@@ -134,7 +134,7 @@ public record ClusterMigration(boolean acceptsDataLoss, long nowMillis, int maxT
                 .distinct()
                 .sorted()
                 .toList();
-        if (!Quorum.of(replicaCount).isMajority(replicaIds.size())) {
+        if (!ReplicaSet.createRange(replicaCount).hasMajority(replicaIds::contains)) {
             requireAcceptedLoss(
                     ("only replicaIds=%s of replicaCount=%d are intact here, and a minority may lack acknowledged sales."
                                     + " If the other replicas are already converted, erase these data directories instead")

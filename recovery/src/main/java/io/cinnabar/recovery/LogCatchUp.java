@@ -2,7 +2,6 @@ package io.cinnabar.recovery;
 
 import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
-import io.cinnabar.cluster.Quorum;
 import io.cinnabar.recovery.RecoveryEffect.AppendCommitted;
 import io.cinnabar.recovery.RecoveryEffect.SetCatchingUp;
 import io.cinnabar.recovery.RecoveryEffect.Skip;
@@ -93,7 +92,7 @@ final class LogCatchUp {
         // The majority behind the skip point may have lost its disks. A peer that is strictly ahead never relies on
         // this log in turn.
         boolean isSkipping = log.canSkip()
-                && sources.countCompleteCopiesAfter(log.lastIndex()) > 0
+                && !sources.findCompleteCopiesAfter(log.lastIndex()).isEmpty()
                 && (mode == Mode.SUSPENDED
                         || isDiscarded
                         || isOverLimit(log)
@@ -173,7 +172,10 @@ final class LogCatchUp {
         return maxBytesAfterGap != Long.MAX_VALUE
                 && log.hasGap()
                 && log.hasLeader()
-                && Quorum.of(context.replicaCount()).isMajority(sources.countCompleteCopiesAfter(earlierCommitIndex))
+                && context.topology()
+                        .getMembership()
+                        .get()
+                        .isQuorum(sources.findCompleteCopiesAfter(earlierCommitIndex)::contains)
                 && context.log().estimateBytes(log.gapIndex() + 1, log.lastIndex()) > maxBytesAfterGap;
     }
 

@@ -5,6 +5,7 @@ import io.cinnabar.protocol.admin.RecoveryStatus.Event;
 import io.cinnabar.recovery.plan.Route;
 import io.cinnabar.recovery.transfer.Transfer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -18,14 +19,17 @@ public final class RejoinReport {
 
     private final RecoveryContext context;
     private final List<Event> timeline = new ArrayList<>();
-    private final long[] receivedBytes;
+
+    /** By replica id minus 1. */
+    private long[] receivedBytes;
+
     private Route route = Route.NONE;
     private long changedBytes;
     private final RemainderEstimator estimator = new RemainderEstimator();
 
     RejoinReport(RecoveryContext context) {
         this.context = context;
-        receivedBytes = new long[context.replicaCount()];
+        receivedBytes = new long[context.topology().getMembership().getMembers().getHighestId()];
     }
 
     /** Keeps the time of the event's first occurrence. */
@@ -45,6 +49,9 @@ public final class RejoinReport {
     }
 
     public void recordResponse(int peerId, int byteCount) {
+        if (peerId > receivedBytes.length) {
+            receivedBytes = Arrays.copyOf(receivedBytes, peerId);
+        }
         receivedBytes[peerId - 1] += byteCount;
         recordEvent("first_byte");
     }

@@ -1,6 +1,7 @@
 package io.cinnabar.replica;
 
 import io.cinnabar.cluster.ClusterVersion;
+import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.Site;
 import io.cinnabar.engine.StateMachine;
@@ -29,7 +30,36 @@ public record ReplicaEnvironment(
         LongSupplier wallClock,
         long uptimeMillis,
         long incarnation,
-        ClusterVersion version) {
+        ClusterVersion version,
+        CurrentMembership membership) {
+
+    /** Starts with the membership of the formatted cluster, until consensus has read the stored one. */
+    public ReplicaEnvironment(
+            DirectoryIdentity identity,
+            Site site,
+            Supplier<StateMachine> stateMachines,
+            FileSystem fileSystem,
+            PeerTransport transport,
+            ReplicaExecutors executors,
+            LongSupplier nanoClock,
+            LongSupplier wallClock,
+            long uptimeMillis,
+            long incarnation,
+            ClusterVersion version) {
+        this(
+                identity,
+                site,
+                stateMachines,
+                fileSystem,
+                transport,
+                executors,
+                nanoClock,
+                wallClock,
+                uptimeMillis,
+                incarnation,
+                version,
+                CurrentMembership.createInitial(identity.replicaId(), identity.replicaCount()));
+    }
 
     public int getReplicaId() {
         return identity.replicaId();

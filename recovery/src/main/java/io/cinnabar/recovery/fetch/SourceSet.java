@@ -3,6 +3,8 @@ package io.cinnabar.recovery.fetch;
 import static io.cinnabar.recovery.RecoverySettings.MAX_STALL_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
+import io.cinnabar.cluster.PeerMap;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.cluster.Topology;
 import io.cinnabar.recovery.message.Message.StatusResponse;
 import io.cinnabar.storage.LogEntry;
@@ -19,7 +21,7 @@ public final class SourceSet {
     private static final long MAX_LOCAL_IDLE_NANOS = 200_000_000;
 
     private final Topology topology;
-    private final List<Source> sources = new ArrayList<>();
+    private final PeerMap<Source> sources;
     private @Nullable FetchSchedule schedule;
     private long localWorkNanos;
     private long highestTerm;
@@ -27,7 +29,7 @@ public final class SourceSet {
 
     public SourceSet(Topology topology) {
         this.topology = topology;
-        topology.streamPeerIds().forEach(peerId -> sources.add(new Source(peerId)));
+        sources = new PeerMap<>(topology.getMembership(), Source::new);
     }
 
     /** Lets remote sources help whenever those of this site are too slow for {@code expectedBytes}. */
@@ -37,15 +39,15 @@ public final class SourceSet {
     }
 
     private long countReceivedBytes() {
-        return sources.stream().mapToLong(Source::getReceivedBytes).sum();
+        return getAll().stream().mapToLong(Source::getReceivedBytes).sum();
     }
 
     public List<Source> getAll() {
-        return sources;
+        return sources.listValues();
     }
 
     public Source get(int peerId) {
-        return sources.get(peerId < topology.getReplicaId() ? peerId - 1 : peerId - 2);
+        return sources.get(peerId);
     }
 
     public void setStatus(int peerId, StatusResponse status, long nowNanos) {
@@ -72,14 +74,14 @@ public final class SourceSet {
 
     public long getHighestCommitIndex() {
         long commitIndex = 0;
-        for (Source source : sources) {
+        for (Source source : getAll()) {
             commitIndex = Math.max(commitIndex, source.getCommitIndex());
         }
         return commitIndex;
     }
 
     public boolean hasEntry(long index) {
-        for (Source source : sources) {
+        for (Source source : getAll()) {
             if (source.hasEntry(index)) {
                 return true;
             }
@@ -89,7 +91,7 @@ public final class SourceSet {
 
     /** Returns whether a source can serve its state, and has committed {@code minIndex}. */
     public boolean canServeSnapshot(long minIndex) {
-        for (Source source : sources) {
+        for (Source source : getAll()) {
             StatusResponse status = source.getStatus();
             if (status != null && status.canServeSnapshot() && source.getCommitIndex() >= minIndex) {
                 return true;
@@ -98,17 +100,13 @@ public final class SourceSet {
         return false;
     }
 
-    /** Returns how many sources without a gap or known damage have synced and committed an entry after {@code index}. */
-    public int countCompleteCopiesAfter(long index) {
-        int count = 0;
-        for (Source source : sources) {
+    /** Returns the sources without a gap or known damage that have synced and committed an entry after {@code index}. */
+    public ReplicaSet findCompleteCopiesAfter(long index) {
+        return topology.getMembership().getMembers().filter(id -> {
             // The commit index of a later fetch response does not say whether the source has skipped since.
-            StatusResponse status = source.getStatus();
-            if (status != null && status.isCompleteCopy() && status.commitIndex() > index) {
-                count++;
-            }
-        }
-        return count;
+            StatusResponse status = get(id).getStatus();
+            return status != null && status.isCompleteCopy() && status.commitIndex() > index;
+        });
     }
 
     /** Returns the time without progress after which a transfer or a pull is abandoned. It grows on slow links. */
@@ -123,7 +121,7 @@ public final class SourceSet {
     /** Returns the response time of the fastest connected source, or 0 if none has responded. */
     private long getBestLatencyNanos() {
         long bestNanos = 0;
-        for (Source source : sources) {
+        for (Source source : getAll()) {
             long latencyNanos = source.getLatencyNanos();
             if (source.getStatus() != null && latencyNanos > 0 && (bestNanos == 0 || latencyNanos < bestNanos)) {
                 bestNanos = latencyNanos;
@@ -139,7 +137,7 @@ public final class SourceSet {
     List<Source> listCandidates(long nowNanos) {
         List<Source> candidates = new ArrayList<>();
         boolean hasLocalSource = false;
-        for (Source source : sources) {
+        for (Source source : getAll()) {
             if (source.isAvailable(nowNanos)) {
                 hasLocalSource |= !isRemote(source);
                 localWorkNanos = !isRemote(source) && source.getUtilization() > 0 ? nowNanos : localWorkNanos;

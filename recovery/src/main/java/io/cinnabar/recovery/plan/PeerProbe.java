@@ -3,7 +3,6 @@ package io.cinnabar.recovery.plan;
 import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
-import io.cinnabar.cluster.Quorum;
 import io.cinnabar.recovery.RecoveryContext;
 import io.cinnabar.recovery.fetch.Source;
 import io.cinnabar.recovery.fetch.SourceSet;
@@ -77,7 +76,10 @@ public final class PeerProbe {
     }
 
     private boolean hasMajority() {
-        return Quorum.of(context.replicaCount()).isMajority(countStatuses() + 1L);
+        return context.topology()
+                .getMembership()
+                .get()
+                .isQuorum(id -> id == context.replicaId() || sources.get(id).getStatus() != null);
     }
 
     private int countStatuses() {

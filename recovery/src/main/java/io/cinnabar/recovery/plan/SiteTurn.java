@@ -3,7 +3,6 @@ package io.cinnabar.recovery.plan;
 import io.cinnabar.cluster.Topology;
 import io.cinnabar.cluster.Topology.Stage;
 import java.time.Duration;
-import java.util.stream.IntStream;
 
 /** Lets one replica of a returning site fetch the state from the other sites, and the rest fetch it from that one. */
 public final class SiteTurn {
@@ -18,7 +17,8 @@ public final class SiteTurn {
     /** Returns whether a peer of this site that goes first is fetching, so that this replica should not have begun. */
     public static boolean isTurnTaken(Topology topology) {
         return isPeerFirst(topology)
-                && IntStream.range(1, topology.getReplicaId())
+                && topology.streamPeerIds()
+                        .filter(peerId -> peerId < topology.getReplicaId())
                         .anyMatch(peerId -> topology.haveSameSite(peerId, topology.getReplicaId())
                                 && topology.getStage(peerId) == Stage.FETCHING);
     }
@@ -26,8 +26,8 @@ public final class SiteTurn {
     /** Returns whether this site has no complete copy, and a peer in it is fetching or goes first by its lower id. */
     public static boolean isPeerFirst(Topology topology) {
         boolean isPeerFirst = false;
-        for (int peerId = 1; peerId <= topology.getReplicaCount(); peerId++) {
-            if (peerId != topology.getReplicaId() && topology.haveSameSite(peerId, topology.getReplicaId())) {
+        for (int peerId : topology.streamPeerIds().toArray()) {
+            if (topology.haveSameSite(peerId, topology.getReplicaId())) {
                 switch (topology.getStage(peerId)) {
                     case COMPLETE, ELIGIBLE -> {
                         return false;

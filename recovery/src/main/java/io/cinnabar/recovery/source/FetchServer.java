@@ -169,7 +169,8 @@ public final class FetchServer {
     }
 
     public void handleRequest(int peerId, FetchRequest request) {
-        if (queue.size() >= MAX_WINDOW * context.replicaCount()) {
+        if (queue.size()
+                >= MAX_WINDOW * context.topology().getMembership().getMembers().size()) {
             refuse(peerId, request);
             return;
         }

@@ -154,7 +154,9 @@ final class PurgeScheduler {
             return storedTime.getAsLong() <= maxTime ? storedTime.getAsLong() : storeMarker(maxTime);
         }
         // Replicas start at different points of the interval, so that the others keep their logs while one purges.
-        long offsetMillis = intervalMillis / environment.getReplicaCount() * (environment.getReplicaId() - 1);
+        long offsetMillis = intervalMillis
+                / environment.membership().getMembers().size()
+                * environment.membership().getOwnRank();
         return storeMarker(hasEarlierEntries ? 0 : Math.max(0, Math.min(logTime - offsetMillis, maxTime)));
     }
 

@@ -3,7 +3,6 @@ package io.cinnabar.replica.payload;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.protocol.MalformedMessageException;
 import java.util.List;
 
 /**
@@ -12,7 +11,7 @@ import java.util.List;
  * @param endOffset that of the last one
  * @param sendNanos that of the last one
  * @param minDelayNanos the least one-way delay among them, plus the unknown offset between the two clocks
- * @param loads by replica id minus 1, those of the reporter's own paths
+ * @param loads in the order of the members' ids, those of the reporter's own paths
  */
 public record PathReport(long endOffset, long sendNanos, long minDelayNanos, List<PathLoad> loads) {
     public byte[] encode() {
@@ -25,13 +24,8 @@ public record PathReport(long endOffset, long sendNanos, long minDelayNanos, Lis
                 .finish();
     }
 
-    public static PathReport decode(ByteReader reader, int replicaCount) {
-        PathReport report = new PathReport(
+    public static PathReport decode(ByteReader reader) {
+        return new PathReport(
                 reader.readLong(), reader.readLong(), reader.readLong(), reader.readList(PathLoad::decode));
-        if (report.loads.size() != replicaCount) {
-            throw new MalformedMessageException(
-                    "loads has size=%d, expected %d".formatted(report.loads.size(), replicaCount));
-        }
-        return report;
     }
 }

@@ -1,9 +1,10 @@
 package io.cinnabar.replica.payload;
 
+import io.cinnabar.cluster.CurrentMembership;
+import io.cinnabar.cluster.PeerMap;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.Topology;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,30 +19,29 @@ import org.jspecify.annotations.Nullable;
  * peer, its {@link SiteGateways gateway}. Confined to the core thread.
  */
 public final class PayloadDistributor {
-    private final int replicaCount;
+    private final CurrentMembership membership;
     private final PeerTransport transport;
     private final LongSupplier nanoClock;
     private final SiteGateways gateways;
 
-    /** Sorted by peer id. */
-    private final List<PayloadPath> paths = new ArrayList<>();
+    private final PeerMap<PayloadPath> pathsByPeerId;
 
     /** What the next tick reports to each peer, without the loads. */
     private final Map<Integer, PathReport> dueReportsByPeerId = new HashMap<>();
 
     public PayloadDistributor(Topology topology, PeerTransport transport, LongSupplier nanoClock) {
-        replicaCount = topology.getReplicaCount();
+        membership = topology.getMembership();
         gateways = new SiteGateways(topology);
         this.transport = transport;
         this.nanoClock = nanoClock;
-        topology.streamPeerIds().forEach(peerId -> paths.add(new PayloadPath(peerId, replicaCount)));
+        pathsByPeerId = new PeerMap<>(membership, PayloadPath::new);
     }
 
     public void distribute(Proposal proposal, IntPredicate isRecipient) {
         List<PayloadPath> direct = new ArrayList<>();
         List<PayloadPath> closed = new ArrayList<>();
-        int[] relayMasks = new int[replicaCount + 1];
-        for (PayloadPath path : gateways.selectPaths(paths, isRecipient, relayMasks)) {
+        int[] relayMasks = createRelayMasks();
+        for (PayloadPath path : gateways.selectPaths(pathsByPeerId.listValues(), isRecipient, relayMasks)) {
             (path.isOpen() ? direct : closed).add(path);
         }
         // One copy must leave in any case, and takes the shortest queue.
@@ -74,19 +74,20 @@ public final class PayloadDistributor {
     }
 
     public void recordReport(int peerId, PathReport report) {
-        getPath(peerId).recordReport(report, nanoClock.getAsLong());
+        pathsByPeerId.get(peerId).recordReport(report, membership.getMembers(), nanoClock.getAsLong());
     }
 
     void onPeerConnected(int peerId) {
-        getPath(peerId).resetWindow();
+        pathsByPeerId.get(peerId).resetWindow();
     }
 
     void onPeerDisconnected(int peerId) {
         dueReportsByPeerId.remove(peerId);
-        bypassPeer(getPath(peerId));
+        bypassPeer(pathsByPeerId.get(peerId));
     }
 
     void tick(long nowNanos) {
+        List<PayloadPath> paths = pathsByPeerId.listValues();
         for (PayloadPath path : paths) {
             // While every path is congested, a resend has no faster route, and would make the other paths time out too.
             if (path.tick(nowNanos)
@@ -128,9 +129,9 @@ public final class PayloadDistributor {
         if (message.relayMask() == 0) {
             return;
         }
-        int[] relayMasks = new int[replicaCount + 1];
+        int[] relayMasks = createRelayMasks();
         IntPredicate isTarget = peerId -> (message.relayMask() & (1 << peerId)) != 0;
-        for (PayloadPath path : gateways.selectPaths(paths, isTarget, relayMasks)) {
+        for (PayloadPath path : gateways.selectPaths(pathsByPeerId.listValues(), isTarget, relayMasks)) {
             send(path, message.proposal(), relayMasks[path.peerId]);
         }
     }
@@ -141,14 +142,17 @@ public final class PayloadDistributor {
     }
 
     private void sendReports(long nowNanos) {
-        List<PathLoad> loads = new ArrayList<>(Collections.nCopies(replicaCount, PathLoad.IDLE));
-        paths.forEach(path -> loads.set(path.peerId - 1, path.getLoad(nowNanos)));
+        List<PathLoad> loads = membership.getMembers().stream()
+                .mapToObj(id -> id == membership.getReplicaId()
+                        ? PathLoad.IDLE
+                        : pathsByPeerId.get(id).getLoad(nowNanos))
+                .toList();
         dueReportsByPeerId.forEach((peerId, due) -> transport.sendControl(
                 peerId, new PathReport(due.endOffset(), due.sendNanos(), due.minDelayNanos(), loads).encode()));
         dueReportsByPeerId.clear();
     }
 
-    private PayloadPath getPath(int peerId) {
-        return paths.stream().filter(path -> path.peerId == peerId).findFirst().orElseThrow();
+    private int[] createRelayMasks() {
+        return new int[membership.getMembers().getHighestId() + 1];
     }
 }

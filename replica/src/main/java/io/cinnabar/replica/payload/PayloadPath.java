@@ -1,5 +1,6 @@
 package io.cinnabar.replica.payload;
 
+import io.cinnabar.cluster.ReplicaSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,11 +26,11 @@ final class PayloadPath {
     /** Holds no more than the proposals of one timeout. */
     private final ArrayDeque<SharedProposal> inFlight = new ArrayDeque<>();
 
-    /** By replica id minus 1: the peer's own backlogs as last reported, plus what it has been asked to relay since. */
-    private final long[] relayBacklogs;
+    /** By replica id: the peer's own backlogs as last reported, plus what it has been asked to relay since. */
+    private final long[] relayBacklogs = new long[ReplicaSet.ID_LIMIT];
 
-    /** By replica id minus 1: the queues on the peer's own paths, as last reported. */
-    private final long[] relayQueueNanos;
+    /** By replica id: the queues on the peer's own paths, as last reported. */
+    private final long[] relayQueueNanos = new long[ReplicaSet.ID_LIMIT];
 
     private PathWindow window = new PathWindow();
     private long sentOffset;
@@ -41,10 +42,8 @@ final class PayloadPath {
     private long abandonNanos;
     private long reportDeadlineNanos = Long.MIN_VALUE;
 
-    PayloadPath(int peerId, int replicaCount) {
+    PayloadPath(int peerId) {
         this.peerId = peerId;
-        relayBacklogs = new long[replicaCount];
-        relayQueueNanos = new long[replicaCount];
     }
 
     boolean isOpen() {
@@ -62,7 +61,7 @@ final class PayloadPath {
 
     /** Returns the estimated backlog of the path from this peer to {@code targetId}. */
     long getRelayBacklogBytes(int targetId) {
-        return relayBacklogs[targetId - 1];
+        return relayBacklogs[targetId];
     }
 
     PathLoad getLoad(long nowNanos) {
@@ -71,11 +70,11 @@ final class PayloadPath {
 
     /** Returns the queue on the path from this peer to {@code targetId}. */
     long getRelayQueueNanos(int targetId) {
-        return relayQueueNanos[targetId - 1];
+        return relayQueueNanos[targetId];
     }
 
     void addRelayBacklog(int targetId, int byteCount) {
-        relayBacklogs[targetId - 1] += byteCount;
+        relayBacklogs[targetId] += byteCount;
     }
 
     /** Counts {@code proposal} as in flight, and returns the message for it. */
@@ -85,7 +84,7 @@ final class PayloadPath {
         return inFlight.getLast();
     }
 
-    void recordReport(PathReport report, long nowNanos) {
+    void recordReport(PathReport report, ReplicaSet members, long nowNanos) {
         if (report.endOffset() > sentOffset) {
             return; // The report is for an earlier process.
         }
@@ -93,9 +92,10 @@ final class PayloadPath {
         reportDeadlineNanos = nowNanos + getTimeoutNanos();
         long sampleNanos = Math.clamp(nowNanos - report.sendNanos(), 0, MAX_ROUND_TRIP_NANOS);
         roundTripNanos += (sampleNanos - roundTripNanos) / ROUND_TRIP_SAMPLE_COUNT;
-        for (int index = 0; index < relayBacklogs.length; index++) {
-            relayBacklogs[index] = report.loads().get(index).backlogBytes();
-            relayQueueNanos[index] = report.loads().get(index).queueNanos();
+        // During a change of membership the reporter may rank other members, which costs at most a needless relay.
+        for (int rank = 0; rank < Math.min(members.size(), report.loads().size()); rank++) {
+            relayBacklogs[members.getId(rank)] = report.loads().get(rank).backlogBytes();
+            relayQueueNanos[members.getId(rank)] = report.loads().get(rank).queueNanos();
         }
         long deliveredBytes = Math.max(0, report.endOffset() - settledOffset);
         window.recordDelivery(sentOffset - settledOffset, deliveredBytes, report.minDelayNanos(), nowNanos);

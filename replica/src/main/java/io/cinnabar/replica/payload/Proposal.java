@@ -26,7 +26,7 @@ public record Proposal(int originId, long term, long incarnation, long number, E
                 .writeInt(payload.length);
     }
 
-    public static Proposal decode(ByteReader reader, int replicaCount) {
+    public static Proposal decode(ByteReader reader) {
         Proposal proposal = new Proposal(
                 reader.readUnsignedByte(),
                 reader.readLong(),
@@ -34,7 +34,7 @@ public record Proposal(int originId, long term, long incarnation, long number, E
                 reader.readLong(),
                 reader.readEnum(ENTRY_TYPES),
                 reader.readSizedBytes());
-        if (proposal.originId < 1 || proposal.originId > replicaCount) {
+        if (proposal.originId < 1) {
             throw new MalformedMessageException("originId=%d is not a replica".formatted(proposal.originId));
         }
         if (proposal.payload.length > LogEntry.MAX_PAYLOAD_BYTES) {

@@ -9,7 +9,8 @@ import io.cinnabar.protocol.ByteWriter;
  *
  * @param endOffset the payload bytes that the sender has put on this path, this proposal's included
  * @param sendNanos by the sender's clock
- * @param relayMask has bit N set if the receiver must pass the proposal on to replica N
+ * @param relayMask has bit N set if the receiver must pass the proposal on to replica N. Ids that are equal modulo 32
+ *     share a bit, which costs a duplicate.
  */
 public record SharedProposal(long endOffset, long sendNanos, int relayMask, Proposal proposal) {
     /** Returns the message without the bytes of the payload, which must follow. */
@@ -22,8 +23,7 @@ public record SharedProposal(long endOffset, long sendNanos, int relayMask, Prop
                 .finish();
     }
 
-    public static SharedProposal decode(ByteReader reader, int replicaCount) {
-        return new SharedProposal(
-                reader.readLong(), reader.readLong(), reader.readInt(), Proposal.decode(reader, replicaCount));
+    public static SharedProposal decode(ByteReader reader) {
+        return new SharedProposal(reader.readLong(), reader.readLong(), reader.readInt(), Proposal.decode(reader));
     }
 }

@@ -1,5 +1,6 @@
 package io.cinnabar.replica.payload;
 
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.cluster.Topology;
 import io.cinnabar.cluster.Topology.Stage;
 import java.util.ArrayList;
@@ -17,17 +18,18 @@ final class SiteGateways {
     private final Topology topology;
 
     /** By replica id, whether it was the gateway of its site's last payload. */
-    private final boolean[] wasGateway;
+    private final boolean[] wasGateway = new boolean[ReplicaSet.ID_LIMIT];
 
     SiteGateways(Topology topology) {
         this.topology = topology;
-        wasGateway = new boolean[topology.getReplicaCount() + 1];
     }
 
     boolean hasSharedRemoteSite() {
-        for (int firstId = 2; firstId <= topology.getReplicaCount(); firstId++) {
-            for (int secondId = 1; secondId < firstId; secondId++) {
-                if (topology.isRemote(firstId) && topology.haveSameSite(firstId, secondId)) {
+        ReplicaSet members = topology.getMembership().getMembers();
+        for (int rank = 1; rank < members.size(); rank++) {
+            int memberId = members.getId(rank);
+            for (int lowerRank = 0; lowerRank < rank; lowerRank++) {
+                if (topology.isRemote(memberId) && topology.haveSameSite(memberId, members.getId(lowerRank))) {
                     return true;
                 }
             }

@@ -48,7 +48,7 @@ public final class ProposalRouter {
     private static final int MIN_RELAYED_BYTES = 96;
 
     private final int replicaId;
-    private final int replicaCount;
+
     private final long incarnation;
     private final int sharedPayloadBytes;
     private final PayloadResolver payloads;
@@ -88,7 +88,7 @@ public final class ProposalRouter {
             PayloadResolver payloads,
             LatencyMonitor latencyMonitor) {
         this.replicaId = environment.getReplicaId();
-        this.replicaCount = environment.getReplicaCount();
+
         this.incarnation = environment.incarnation();
         this.transport = environment.transport();
         this.sharedPayloadBytes = settings.sharedPayloadBytes();
@@ -142,13 +142,13 @@ public final class ProposalRouter {
 
     /** Decodes a peer's proposal on the calling thread, and returns the task that handles it on the core thread. */
     public Runnable decodeProposal(ByteReader message) {
-        Proposal proposal = Proposal.decode(message, replicaCount);
+        Proposal proposal = Proposal.decode(message);
         return () -> enqueue(proposal);
     }
 
     /** Is {@link #decodeProposal} for a {@link SharedProposal}. */
     public Runnable decodeSharedProposal(int peerId, ByteReader message) {
-        SharedProposal shared = SharedProposal.decode(message, replicaCount);
+        SharedProposal shared = SharedProposal.decode(message);
         Proposal proposal = shared.proposal();
         if (proposal.type() != EntryType.COMMANDS) {
             throw new MalformedMessageException("a peer may not share type=" + proposal.type());
@@ -171,7 +171,7 @@ public final class ProposalRouter {
 
     /** Is {@link #decodeProposal} for a {@link PathReport}. */
     public Runnable decodePathReport(int peerId, ByteReader message) {
-        PathReport report = PathReport.decode(message, replicaCount);
+        PathReport report = PathReport.decode(message);
         return () -> payloads.getDistributor().recordReport(peerId, report);
     }
 

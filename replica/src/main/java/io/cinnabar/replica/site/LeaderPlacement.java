@@ -1,5 +1,6 @@
 package io.cinnabar.replica.site;
 
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.cluster.Topology;
 import io.cinnabar.cluster.Topology.Stage;
 import io.cinnabar.consensus.Raft;
@@ -25,8 +26,8 @@ public final class LeaderPlacement {
     private final Topology topology;
     private final IntPredicate transferStarter;
 
-    /** By replica id minus 1, the last time at which the peer was no target. */
-    private final long[] ineligibleNanos;
+    /** By replica id, the last time at which the peer was no target. */
+    private final long[] ineligibleNanos = new long[ReplicaSet.ID_LIMIT];
 
     private long delayNanos = MIN_DELAY_NANOS;
     private int leaderRank = Integer.MAX_VALUE;
@@ -43,7 +44,6 @@ public final class LeaderPlacement {
     public LeaderPlacement(Topology topology, IntPredicate transferStarter) {
         this.topology = topology;
         this.transferStarter = transferStarter;
-        ineligibleNanos = new long[topology.getReplicaCount()];
     }
 
     public void tick(long nowNanos, int leaderId) {
@@ -52,11 +52,11 @@ public final class LeaderPlacement {
         }
         int targetId = Raft.NO_REPLICA;
         int bestRank = topology.getOwnSite().leaderRank();
-        for (int peerId = 1; peerId <= ineligibleNanos.length; peerId++) {
+        for (int peerId : topology.getMembership().get().getVoters().toArray()) {
             int rank = topology.getSite(peerId).leaderRank();
             if (leaderId != topology.getReplicaId() || topology.getStage(peerId) != Stage.ELIGIBLE) {
-                ineligibleNanos[peerId - 1] = nowNanos;
-            } else if (rank < bestRank && nowNanos - ineligibleNanos[peerId - 1] >= delayNanos) {
+                ineligibleNanos[peerId] = nowNanos;
+            } else if (rank < bestRank && nowNanos - ineligibleNanos[peerId] >= delayNanos) {
                 targetId = peerId;
                 bestRank = rank;
             }
@@ -67,7 +67,7 @@ public final class LeaderPlacement {
     }
 
     private void offerLeadership(long nowNanos, int targetId) {
-        ineligibleNanos[targetId - 1] = nowNanos;
+        ineligibleNanos[targetId] = nowNanos;
         if (transferStarter.test(targetId)) {
             LOGGER.info(
                     "the leadership returns to replicaId={} in site={}",

@@ -1,15 +1,16 @@
 package io.cinnabar.replica.site;
 
+import io.cinnabar.cluster.Membership;
+import io.cinnabar.cluster.PeerMap;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
-import io.cinnabar.cluster.Quorum;
 import io.cinnabar.cluster.Topology;
 import io.cinnabar.cluster.Topology.Stage;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.replica.PeerMessageRouter;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * Keeps the {@link Topology} current, and gives Raft the campaign order and the round trips. A replica without a site
@@ -33,8 +34,8 @@ public final class SiteMonitor {
     private final PeerTransport transport;
     private final LongSupplier nanoClock;
 
-    /** By replica id minus 1. */
-    private final Peer[] peers;
+    /** Also holds the report of this replica. */
+    private final PeerMap<Peer> peers;
 
     private Stage stage = Stage.PLANNING;
     private long requestNanos;
@@ -44,7 +45,7 @@ public final class SiteMonitor {
         this.raft = raft;
         this.transport = transport;
         this.nanoClock = nanoClock;
-        peers = Stream.generate(Peer::new).limit(topology.getReplicaCount()).toArray(Peer[]::new);
+        peers = new PeerMap<>(topology.getMembership(), _ -> new Peer());
         requestNanos = nanoClock.getAsLong();
         updateRaft();
     }
@@ -64,7 +65,7 @@ public final class SiteMonitor {
      * @param isFit whether this replica, once it is complete and reaches a majority, would keep the leadership */
     public void tick(long nowNanos, Stage rejoinStage, boolean isFit) {
         topology.streamPeerIds()
-                .filter(peerId -> nowNanos - peers[peerId - 1].reportNanos > SILENCE_NANOS)
+                .filter(peerId -> nowNanos - peers.get(peerId).reportNanos > SILENCE_NANOS)
                 .forEach(peerId -> topology.setStage(peerId, Stage.SILENT));
         Stage newStage = rejoinStage == Stage.COMPLETE && isFit && hasLiveMajority() ? Stage.ELIGIBLE : rejoinStage;
         if (newStage != stage || nowNanos - requestNanos >= REQUEST_INTERVAL_NANOS) {
@@ -76,10 +77,9 @@ public final class SiteMonitor {
     }
 
     private boolean hasLiveMajority() {
-        long liveCount = topology.streamPeerIds()
-                .filter(peerId -> topology.getStage(peerId) != Stage.SILENT)
-                .count();
-        return Quorum.of(peers.length).isMajority(liveCount + 1);
+        return topology.getMembership()
+                .get()
+                .isQuorum(id -> id == topology.getReplicaId() || topology.getStage(id) != Stage.SILENT);
     }
 
     private void sendRequest(int peerId) {
@@ -95,7 +95,7 @@ public final class SiteMonitor {
     }
 
     private void handleReport(int peerId, SiteReport report) {
-        Peer peer = peers[peerId - 1];
+        Peer peer = peers.get(peerId);
         peer.reportNanos = nanoClock.getAsLong();
         peer.reportedRoundTripMillis = Math.min(report.roundTripMillis(), RoundTripMeter.MAX_MILLIS);
         topology.setSite(peerId, report.site());
@@ -112,7 +112,7 @@ public final class SiteMonitor {
     }
 
     private int findLongestRoundTripMillis() {
-        return Stream.of(peers)
+        return peers.listValues().stream()
                 .mapToInt(peer -> peer.roundTrip.getMillis())
                 .max()
                 .orElse(0);
@@ -123,16 +123,20 @@ public final class SiteMonitor {
      * which also makes them equal on all replicas. The wait for a witness follows the longest.
      */
     private void updateRaft() {
-        peers[topology.getReplicaId() - 1].reportedRoundTripMillis = findLongestRoundTripMillis();
-        int[] reportedMillis = Stream.of(peers)
-                .mapToInt(peer -> peer.reportedRoundTripMillis)
-                .sorted()
-                .toArray();
+        peers.get(topology.getReplicaId()).reportedRoundTripMillis = findLongestRoundTripMillis();
+        Membership membership = topology.getMembership().get();
+        IntUnaryOperator reportedMillis = id -> peers.get(id).reportedRoundTripMillis;
         boolean hasUnmeasuredPeer = topology.getOwnSite().isNamed()
-                && topology.streamPeerIds().anyMatch(peerId -> !peers[peerId - 1].roundTrip.hasSample());
+                && topology.streamPeerIds()
+                        .anyMatch(peerId -> !peers.get(peerId).roundTrip.hasSample());
         raft.setRoundTrips(
-                reportedMillis[peers.length / 2],
-                Math.max(reportedMillis[peers.length - 1], hasUnmeasuredPeer ? UNMEASURED_ROUND_TRIP_MILLIS : 0));
+                (int) membership.getQuorumValue(reportedMillis::applyAsInt),
+                Math.max(
+                        membership.getMembers().stream()
+                                .map(reportedMillis)
+                                .max()
+                                .orElse(0),
+                        hasUnmeasuredPeer ? UNMEASURED_ROUND_TRIP_MILLIS : 0));
         raft.setCampaignOrder(topology.listCampaignOrder());
     }
 }

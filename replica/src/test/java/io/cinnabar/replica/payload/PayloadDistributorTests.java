@@ -156,12 +156,12 @@ class PayloadDistributorTests implements PeerTransport {
 
     @Override
     public void sendPayloadParts(int peerId, byte[]... parts) {
-        hops.add(new Hop(peerId, SharedProposal.decode(openBody(Bytes.concatenate(parts)), REPLICA_COUNT)));
+        hops.add(new Hop(peerId, SharedProposal.decode(openBody(Bytes.concatenate(parts)))));
     }
 
     @Override
     public void sendControl(int peerId, byte[] message) {
-        reports.add(PathReport.decode(openBody(message), REPLICA_COUNT));
+        reports.add(PathReport.decode(openBody(message)));
     }
 
     @Override
