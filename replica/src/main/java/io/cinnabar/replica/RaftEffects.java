@@ -63,7 +63,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
         raft = new Raft(
                 settings.raft(),
                 environment.getReplicaId(),
-                environment.getReplicaCount(),
+                environment.identity().replicaCount(),
                 environment.incarnation(),
                 storage.restartState(),
                 this,

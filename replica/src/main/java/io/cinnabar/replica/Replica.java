@@ -105,11 +105,10 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         this.observer = observer;
         startMillis = environment.wallClock().getAsLong() - environment.uptimeMillis();
         core = new FlushingExecutor(environment.executors().core(), this::refreshLogTime, this::flush);
-        logRate = new LogRateMonitor(environment.getReplicaCount());
-        peerCommits = new PeerCommitMonitor(
-                environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
+        logRate = new LogRateMonitor(environment.membership());
+        peerCommits = new PeerCommitMonitor(environment.membership(), environment.transport());
         reads = new ReadPipeline(settings.requests(), latencyMonitor);
-        Topology topology = new Topology(environment.getReplicaId(), environment.getReplicaCount(), environment.site());
+        Topology topology = new Topology(environment.membership(), environment.site());
         raftEffects = new RaftEffects(environment, topology, settings, storage, reads, logTimeMonitor, core);
         raft = raftEffects.getRaft();
         leadership = new LeadershipMonitor(
@@ -147,7 +146,10 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         recoveryDriver =
                 new RecoveryDriver(environment, topology, settings.recovery(), storage, log, applier, core, observer);
         recovery = recoveryDriver.getRecovery();
-        repairCount = storage.hasDamagedFile() && !storage.isStaleAndEmpty(environment.getReplicaCount()) ? 1 : 0;
+        repairCount = storage.hasDamagedFile()
+                        && !storage.isStaleAndEmpty(environment.identity().replicaCount())
+                ? 1
+                : 0;
         registry = new ReplicaRegistry(core, state, topology, this::getCondition, maintenance::isDiskSpaceLow);
     }
 
@@ -387,7 +389,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         raftEffects
                 .getPayloadResolver()
                 .getRecipients()
-                .updateRecipients(environment.getReplicaCount(), recovery::isPeerCatchingUp);
+                .updateRecipients(environment.membership(), recovery::isPeerCatchingUp);
         logRate.tick(nowNanos);
         peerCommits.tick(nowNanos, raft.getCommitIndex());
         commands.tick(nowNanos);

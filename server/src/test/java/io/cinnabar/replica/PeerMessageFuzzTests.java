@@ -4,6 +4,7 @@ import static io.cinnabar.server.fuzz.Fuzzer.fuzzParser;
 import static io.cinnabar.server.fuzz.Samples.encodeValue;
 
 import io.cinnabar.cluster.ClusterVersion;
+import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.Site;
 import io.cinnabar.protocol.ByteWriter;
@@ -49,7 +50,7 @@ class PeerMessageFuzzTests {
         new ProposalRouter(ENVIRONMENT, RequestSettings.DEFAULT, null, null, new LatencyMonitor()).register(router);
         new PayloadResolver(1, null, null, null).register(router, null);
         new DigestMonitor(1, 3, null, null).register(router);
-        new PeerCommitMonitor(1, 3, null).register(router);
+        new PeerCommitMonitor(CurrentMembership.createInitial(1, 3), null).register(router);
     }
 
     @Test

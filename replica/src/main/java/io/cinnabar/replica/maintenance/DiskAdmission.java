@@ -1,14 +1,13 @@
 package io.cinnabar.replica.maintenance;
 
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.PeerMessageType;
-import io.cinnabar.cluster.Quorum;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.ReplicaRegistry;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.replica.request.RequestPath;
 import io.cinnabar.replica.storage.DiskBudget;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -86,9 +85,7 @@ public final class DiskAdmission {
         recordReport(environment.getReplicaId(), usableBytes);
         ByteWriter message =
                 new ByteWriter().writeEnum(PeerMessageType.DISK_SPACE).writeLong(usableBytes);
-        environment
-                .transport()
-                .broadcastControl(environment.getReplicaId(), environment.getReplicaCount(), message.finish());
+        environment.transport().broadcastControl(environment.membership(), message.finish());
     }
 
     private void recordReport(int replicaId, long usableBytes) {
@@ -99,12 +96,14 @@ public final class DiskAdmission {
     private long computeMajorityBytes() {
         long nowNanos = environment.getNanos();
         reportsByReplicaId.values().removeIf(report -> nowNanos - report.arrivalNanos() > REPORT_LIFETIME_NANOS);
-        return reportsByReplicaId.values().stream()
-                .map(Report::usableBytes)
-                .sorted(Comparator.reverseOrder())
-                .skip(Quorum.of(environment.getReplicaCount()).getMajorityCount() - 1L)
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
+        Membership membership = environment.membership().get();
+        if (!membership.isQuorum(reportsByReplicaId::containsKey)) {
+            return Long.MAX_VALUE;
+        }
+        return membership.getQuorumValue(id -> {
+            Report report = reportsByReplicaId.get(id);
+            return report == null ? Long.MIN_VALUE : report.usableBytes();
+        });
     }
 
     private void setWarning(String newWarning) {

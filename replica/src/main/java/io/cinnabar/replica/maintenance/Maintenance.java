@@ -78,7 +78,7 @@ public final class Maintenance {
                 this::applyDiskBudget);
         purges = new PurgeScheduler(environment, settings.maintenance(), storage, core, observer);
         budget = new DiskBudget(disk.getFreeBytes(), 0, 0, 0, 0, 0, 0);
-        memory = new MemoryMonitor(environment.getReplicaId(), environment.getReplicaCount(), environment.transport());
+        memory = new MemoryMonitor(environment.membership(), environment.transport());
     }
 
     public void onDispatched(LogEntry entry) {

@@ -1,13 +1,15 @@
 package io.cinnabar.replica.maintenance;
 
+import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.engine.partition.ImageSpace;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.replica.PeerMessageRouter;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +27,9 @@ public final class MemoryMonitor {
 
     private record Report(MemoryPressure pressure, PartitionPressures partitions, long expiryNanos) {}
 
-    private final int replicaId;
+    private final CurrentMembership membership;
     private final PeerTransport transport;
-    private final Report[] reportsByReplicaIndex;
+    private final Map<Integer, Report> reportsByPeerId = new TreeMap<>();
     private final PressureHysteresis usedPressure = new PressureHysteresis();
     private final PressureHysteresis footprintPressure = new PressureHysteresis();
     private PartitionPressures localPartitions = PartitionPressures.NONE;
@@ -38,11 +40,9 @@ public final class MemoryMonitor {
     private volatile boolean isOpaqueIdBudgetFull;
     private volatile PartitionPressures partitions = PartitionPressures.NONE;
 
-    MemoryMonitor(int replicaId, int replicaCount, PeerTransport transport) {
-        this.replicaId = replicaId;
+    MemoryMonitor(CurrentMembership membership, PeerTransport transport) {
+        this.membership = membership;
         this.transport = transport;
-        reportsByReplicaIndex = new Report[replicaCount];
-        Arrays.fill(reportsByReplicaIndex, new Report(MemoryPressure.NONE, PartitionPressures.NONE, 0));
     }
 
     public void register(PeerMessageRouter router) {
@@ -84,8 +84,7 @@ public final class MemoryMonitor {
     }
 
     public void recordPeerPressure(int peerId, MemoryPressure peerPressure, PartitionPressures peerPartitions) {
-        reportsByReplicaIndex[peerId - 1] =
-                new Report(peerPressure, peerPartitions, updateNanos + REPORT_LIFETIME_NANOS);
+        reportsByPeerId.put(peerId, new Report(peerPressure, peerPartitions, updateNanos + REPORT_LIFETIME_NANOS));
     }
 
     /** Finds the partitions that must not grow because free blocks take the memory. {@link #update} follows. */
@@ -114,16 +113,18 @@ public final class MemoryMonitor {
         if (isBroadcastDue || (hasPressure && nowNanos - broadcastNanos >= BROADCAST_NANOS)) {
             broadcastPressure(nowNanos);
         }
-        int highestId = replicaId;
-        for (int index = 0; index < reportsByReplicaIndex.length; index++) {
-            Report report = reportsByReplicaIndex[index];
-            if (nowNanos - report.expiryNanos() >= 0) {
+        int highestId = membership.getReplicaId();
+        for (Map.Entry<Integer, Report> entry : reportsByPeerId.entrySet()) {
+            Report report = entry.getValue();
+            // A new replica with too little memory must not stop sales. It is not promoted either.
+            if (nowNanos - report.expiryNanos() >= 0
+                    || !membership.get().getVoters().contains(entry.getKey())) {
                 continue;
             }
             highestPartitions = highestPartitions.merge(report.partitions());
             if (report.pressure().compareTo(highest) > 0) {
                 highest = report.pressure();
-                highestId = index + 1;
+                highestId = entry.getKey();
             }
         }
         partitions = highestPartitions;
@@ -139,6 +140,6 @@ public final class MemoryMonitor {
         ByteWriter message =
                 new ByteWriter().writeEnum(PeerMessageType.MEMORY_PRESSURE).writeEnum(usedPressure.getPressure());
         localPartitions.write(message);
-        transport.broadcastControl(replicaId, reportsByReplicaIndex.length, message.finish());
+        transport.broadcastControl(membership, message.finish());
     }
 }

@@ -1,5 +1,6 @@
 package io.cinnabar.replica.payload;
 
+import io.cinnabar.cluster.CurrentMembership;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -40,10 +41,8 @@ public final class PayloadRecipients {
     }
 
     /** A peer that is catching up pulls the log, and would receive each payload twice. */
-    public void updateRecipients(int replicaCount, IntPredicate isCatchingUp) {
-        for (int peerId = 1; peerId <= replicaCount; peerId++) {
-            setRecipient(peerId, !isCatchingUp.test(peerId));
-        }
+    public void updateRecipients(CurrentMembership membership, IntPredicate isCatchingUp) {
+        membership.streamPeerIds().forEach(peerId -> setRecipient(peerId, !isCatchingUp.test(peerId)));
     }
 
     void setRecipient(int peerId, boolean isRecipient) {

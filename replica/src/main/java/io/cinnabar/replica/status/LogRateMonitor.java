@@ -1,5 +1,6 @@
 package io.cinnabar.replica.status;
 
+import io.cinnabar.cluster.CurrentMembership;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,13 +15,13 @@ public final class LogRateMonitor {
     private static final double RELEASE_FACTOR = 0.75;
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final int peerCount;
+    private final CurrentMembership membership;
     private long windowStartNanos;
     private long byteCount;
     private volatile boolean isHigh;
 
-    public LogRateMonitor(int replicaCount) {
-        peerCount = replicaCount - 1;
+    public LogRateMonitor(CurrentMembership membership) {
+        this.membership = membership;
     }
 
     public void recordEntry(int unpackedBytes) {
@@ -30,6 +31,7 @@ public final class LogRateMonitor {
     public void tick(long nowNanos) {
         long elapsedNanos = Math.abs(nowNanos - windowStartNanos);
         if (elapsedNanos >= WINDOW_NANOS) {
+            int peerCount = membership.getMembers().size() - 1;
             double sentBytesPerSecond = (double) byteCount * peerCount * TimeUnit.SECONDS.toNanos(1) / elapsedNanos;
             isHigh = sentBytesPerSecond > MAX_SENT_BYTES_PER_SECOND * (isHigh ? RELEASE_FACTOR : 1);
             windowStartNanos = nowNanos;

@@ -1,5 +1,6 @@
 package io.cinnabar.replica.status;
 
+import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.protocol.ByteWriter;
@@ -20,16 +21,14 @@ public final class PeerCommitMonitor {
 
     private record Report(long commitIndex, long arrivalNanos) {}
 
-    private final int replicaId;
-    private final int replicaCount;
+    private final CurrentMembership membership;
     private final PeerTransport transport;
     private final Map<Integer, Report> reportsByPeerId = new HashMap<>();
     private long nowNanos;
     private long broadcastNanos;
 
-    public PeerCommitMonitor(int replicaId, int replicaCount, PeerTransport transport) {
-        this.replicaId = replicaId;
-        this.replicaCount = replicaCount;
+    public PeerCommitMonitor(CurrentMembership membership, PeerTransport transport) {
+        this.membership = membership;
         this.transport = transport;
     }
 
@@ -48,8 +47,7 @@ public final class PeerCommitMonitor {
         broadcastNanos = nowNanos;
         reportsByPeerId.values().removeIf(report -> nowNanos - report.arrivalNanos() > REPORT_LIFETIME_NANOS);
         ByteWriter message = new ByteWriter().writeEnum(PeerMessageType.COMMIT_INDEX);
-        transport.broadcastControl(
-                replicaId, replicaCount, message.writeLong(commitIndex).finish());
+        transport.broadcastControl(membership, message.writeLong(commitIndex).finish());
     }
 
     /** Returns 0 if no peer has reported recently. */

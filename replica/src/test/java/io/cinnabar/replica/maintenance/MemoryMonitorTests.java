@@ -2,6 +2,7 @@ package io.cinnabar.replica.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.engine.partition.ImageSpace;
 import io.cinnabar.engine.partition.MemoryUsage;
@@ -18,7 +19,7 @@ class MemoryMonitorTests implements PeerTransport {
     private static final long SECOND = 1_000_000_000;
 
     private final List<Integer> notifiedPeerIds = new ArrayList<>();
-    private final MemoryMonitor monitor = new MemoryMonitor(2, 3, this);
+    private final MemoryMonitor monitor = new MemoryMonitor(CurrentMembership.createInitial(2, 3), this);
     private long nowNanos = -100 * SECOND;
 
     @Test

@@ -2,6 +2,7 @@ package io.cinnabar.replica.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.cluster.CurrentMembership;
 import org.junit.jupiter.api.Test;
 
 class LogRateMonitorTests {
@@ -9,7 +10,7 @@ class LogRateMonitorTests {
 
     @Test
     void rateIsHighFromTheLimitUntilItFallsWellBelow() {
-        LogRateMonitor monitor = new LogRateMonitor(5);
+        LogRateMonitor monitor = new LogRateMonitor(CurrentMembership.createInitial(1, 5));
 
         assertThat(isHighAt(monitor, 30_000_000)).isFalse();
         assertThat(isHighAt(monitor, 34_000_000)).isTrue();
@@ -19,9 +20,12 @@ class LogRateMonitorTests {
 
     @Test
     void fewerPeersAllowAHigherRate() {
-        assertThat(isHighAt(new LogRateMonitor(3), 60_000_000)).isFalse();
-        assertThat(isHighAt(new LogRateMonitor(3), 70_000_000)).isTrue();
-        assertThat(isHighAt(new LogRateMonitor(1), 900_000_000)).isFalse();
+        assertThat(isHighAt(new LogRateMonitor(CurrentMembership.createInitial(1, 3)), 60_000_000))
+                .isFalse();
+        assertThat(isHighAt(new LogRateMonitor(CurrentMembership.createInitial(1, 3)), 70_000_000))
+                .isTrue();
+        assertThat(isHighAt(new LogRateMonitor(CurrentMembership.createInitial(1, 1)), 900_000_000))
+                .isFalse();
     }
 
     private boolean isHighAt(LogRateMonitor monitor, int bytesPerSecond) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.cinnabar.cluster.ClusterVersion;
+import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.Site;
 import io.cinnabar.cluster.Topology;
@@ -54,7 +55,10 @@ class ProposalRouterTests implements PeerTransport {
     @Test
     void largePayloadGoesToTheLeaderAndToTheRecipientsOnly() {
         PayloadResolver payloads = createResolver(ORIGIN_ID);
-        payloads.getRecipients().updateRecipients(REPLICA_COUNT, peerId -> peerId == LEADER_ID || peerId == 4);
+        payloads.getRecipients()
+                .updateRecipients(
+                        CurrentMembership.createInitial(ORIGIN_ID, REPLICA_COUNT),
+                        peerId -> peerId == LEADER_ID || peerId == 4);
         byte[] payload =
                 Arrays.copyOf(new CommandBatch.Builder().build(7, 1), RequestSettings.DEFAULT.sharedPayloadBytes());
 
