@@ -17,6 +17,7 @@ import io.cinnabar.cli.inventory.OperateCommand;
 import io.cinnabar.cli.inventory.ReaccommodateCommand;
 import io.cinnabar.cli.inventory.ReadCommands;
 import io.cinnabar.cli.inventory.SaleCommand;
+import io.cinnabar.cli.inventory.SearchCommands;
 import io.cinnabar.cli.inventory.UpdateCommand;
 import io.cinnabar.cli.logging.LoggingProvider;
 import io.cinnabar.cli.security.CertificateCommand;
@@ -117,6 +118,9 @@ public final class Main {
         subcommands.put("dev", () -> new DevCommand());
         subcommands.put("status", () -> new StatusCommand());
         subcommands.put("import", () -> new ImportCommand());
+        subcommands.put("trips", () -> new SearchCommands.SearchTrips());
+        subcommands.put("stations", () -> new SearchCommands.ListStations());
+        subcommands.put("set-time-zones", () -> new SearchCommands.SetTimeZones());
         subcommands.put("availability", () -> new ReadCommands.ShowAvailability());
         subcommands.put("seats", () -> new ReadCommands.ShowSeats());
         subcommands.put("hold", () -> new SaleCommand.Hold());

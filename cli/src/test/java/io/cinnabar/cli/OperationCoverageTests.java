@@ -40,6 +40,10 @@ class OperationCoverageTests {
             case SET_SEATS_BLOCKED -> new Exposure("block", "post", DEPARTURE + "/block-seats");
             case RETIRE_DEPARTURE, RETIRE_WITH_BOOKINGS -> new Exposure("retire", "delete", DEPARTURE);
             case GET_AVAILABILITY -> new Exposure("availability", "get", DEPARTURE + "/availability");
+            case GET_TIMETABLE_REVISIONS, LIST_DEFINITIONS, GET_TRIP_STATES ->
+                new Exposure("trips", "get", "/v1/trips");
+            case GET_TIME_ZONES -> new Exposure("stations", "get", "/v1/stations");
+            case SET_TIME_ZONES -> new Exposure("set-time-zones", "post", "/v1/stations/time-zones");
             case GET_SEAT_MAP -> new Exposure("seats", "get", DEPARTURE + "/seats");
             case GET_MANIFEST -> new Exposure("manifest", "get", DEPARTURE + "/manifest");
             case GET_DEPARTURE, GET_TAGGED_DEPARTURE -> new Exposure("departure", "get", DEPARTURE);

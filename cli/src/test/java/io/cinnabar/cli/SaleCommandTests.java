@@ -55,6 +55,22 @@ class SaleCommandTests {
     }
 
     @Test
+    void tripsAndStationsAreListed() {
+        succeed("set-time-zones B=Europe/Athens");
+
+        assertThat(succeed("stations").out().lines())
+                .hasSize(3)
+                .element(1)
+                .asString()
+                .contains("Europe/Athens");
+        assertThat(succeed("trips alpha C --after 2096-02-02T00:00:00Z").out().lines())
+                .hasSize(3);
+        assertThat(succeed("trips alpha C --after 2097-02-02T00:00:00Z").out()).isEmpty();
+        run("trips alpha D").assertExitCode(3);
+        run("trips A C --before 2001-01-01T00:00:00Z").assertExitCode(2);
+    }
+
+    @Test
     void aCommandWithAStaleTagIsRejected() {
         String etag = succeed("departure 30@").getText("/etag");
         succeed("delay 30@ 5 --if-match " + etag);

@@ -46,7 +46,11 @@ final class OperationHandlers {
             case SET_FEED_RECORDS -> new ImportHandlers.SetFeedRecords();
             case LIST_DEPARTURES, SCAN_DEPARTURES -> new QueryHandlers.ListDepartures();
             case GET_BOOKING -> new QueryHandlers.GetBooking();
-            case GET_AVAILABILITY -> new QueryHandlers.GetAvailability();
+            case GET_TIMETABLE_REVISIONS -> new SearchHandlers.GetRevisions();
+            case LIST_DEFINITIONS -> new SearchHandlers.ListDefinitions();
+            case SET_TIME_ZONES -> new SearchHandlers.SetTimeZones();
+            case GET_TIME_ZONES -> new SearchHandlers.GetTimeZones();
+            case GET_AVAILABILITY, GET_TRIP_STATES -> new QueryHandlers.GetAvailability();
             case GET_SEAT_MAP -> new QueryHandlers.GetSeatMap();
             case GET_MANIFEST -> new QueryHandlers.GetManifest();
             case GET_DEPARTURE -> new QueryHandlers.GetDeparture();

@@ -9,8 +9,10 @@ import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.inventory.state.StoredImportFence;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.Varints;
 import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.SeatMap;
 import java.util.Arrays;
@@ -66,6 +68,11 @@ final class Queries {
             Cause cause = header.exists() ? header.checkStops(fromStop, toStop) : Cause.DEPARTURE_NOT_FOUND;
             if (cause == null) {
                 writeFreeSeatCounts(result, departures.get(request.getTailByte(index)), fromStop, toStop);
+                if (request.opcode == Opcode.GET_TRIP_STATES) {
+                    Varints.write(result, header.decodeState().delayMinutes());
+                    result.writeBoolean(header.checkCancellation(fromStop, toStop) != null)
+                            .writeBoolean(header.isWithdrawn());
+                }
             } else {
                 encoder.writeRejection(result, cause);
             }
@@ -140,7 +147,7 @@ final class Queries {
     @Nullable
     Cause readStoredDefinition(ByteWriter result) {
         DepartureHeader header = departures.getHeader(0);
-        if (header.isStored() && header.getDefinitionHash() == request.definitionHash) {
+        if (header.isStored() && header.matchesHash(request.definitionHash)) {
             header.writeDefinition(result);
         }
         return null;

@@ -114,6 +114,10 @@ final class Request {
     List<SeatAssignment> assignments = List.of();
     DepartureFilter filter = DepartureFilter.ALL;
 
+    // The interval of a list of definitions.
+    long startTime;
+    long endTime;
+
     /** The end of the envelope: details, a definition, seats to block or leg ranges. */
     int tailOffset;
 

@@ -83,6 +83,9 @@ final class RandomTraffic {
         if (!plannedCommands.isEmpty()) {
             return plannedCommands.remove();
         }
+        if (createdCommandCount % 500 == 0) {
+            return new Command.SetTimeZones(Map.of("S" + random.nextInt(3), random.nextBoolean() ? "" : "UTC"));
+        }
         if (lastSale != null && random.nextInt(40) == 0) {
             return createDisruptionCommand(now);
         }

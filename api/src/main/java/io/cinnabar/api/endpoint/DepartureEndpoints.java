@@ -288,7 +288,7 @@ final class DepartureEndpoints {
                 "true".equals(details))));
     }
 
-    private static Response toChangeResponse(NamedResult<Change> result) {
+    static Response toChangeResponse(NamedResult<Change> result) {
         Change change = Results.requireAccepted(result);
         return Response.createJson(change == Change.CREATED ? 201 : 200, new ChangeBody(change));
     }
@@ -314,7 +314,7 @@ final class DepartureEndpoints {
         return parseCount(request, "limit", DEFAULT_PAGE_LIMIT, 1, MAX_PAGE_LIMIT);
     }
 
-    private static int parseCount(Request request, String name, int defaultValue, int min, int max) {
+    static int parseCount(Request request, String name, int defaultValue, int min, int max) {
         String text = request.findQueryParameter(name);
         if (text == null) {
             return defaultValue;

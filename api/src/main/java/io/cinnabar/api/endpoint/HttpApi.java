@@ -79,6 +79,7 @@ public final class HttpApi implements AutoCloseable {
                     "http_buffered_bytes", "Memory of large HTTP bodies.", () -> (double) server.getBufferedBytes());
             routes.addAll(new DepartureEndpoints(inventory, readInventory, keys).listRoutes());
             routes.addAll(new DisruptionEndpoints(inventory).listRoutes());
+            routes.addAll(new TripEndpoints(submitter).listRoutes());
             routes.add(new DepartureListEndpoint(new DepartureLister(submitter)).createRoute());
             routes.addAll(new BookingEndpoints(inventory, readInventory, keys).listRoutes());
             routes.addAll(new FeedEndpoints(submitter, cacheBytes / 2).listRoutes());

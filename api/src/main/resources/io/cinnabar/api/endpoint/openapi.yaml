@@ -154,6 +154,46 @@ paths:
           description: One result per range, in order.
           content: {application/json: {schema: {$ref: '#/components/schemas/AvailabilityResults'}}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/trips:
+    get:
+      operationId: searchTrips
+      summary: Find the direct trains between two stations, by scheduled boarding time
+      description: Cancelled and closed trains are listed, and withdrawn ones are not. The availability of a page is from one log position.
+      security: [{token: [read]}]
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: string}, description: A station's code or name.}
+        - {name: to, in: query, required: true, schema: {type: string}, description: A station's code or name.}
+        - {name: departs_after, in: query, required: true, schema: {$ref: '#/components/schemas/Time'}, description: Inclusive.}
+        - {name: departs_before, in: query, schema: {$ref: '#/components/schemas/Time'}, description: 'Exclusive, and at most 31 days later. Default: 24 hours later.'}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 64, default: 20}}
+        - {name: cursor, in: query, schema: {type: string}, description: The `next_cursor` of the previous page.}
+      responses:
+        '200':
+          description: One page, which may be short although more follow.
+          content: {application/json: {schema: {$ref: '#/components/schemas/TripPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stations:
+    get:
+      operationId: listStations
+      summary: List the stations of all departures, by code
+      security: [{token: [read]}]
+      responses:
+        '200':
+          description: All stations.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Stations'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/stations/time-zones:
+    post:
+      operationId: setTimeZones
+      summary: Set the time zones of some stations
+      description: Safe to repeat. An import sets those of its feed's stations.
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/TimeZonesRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Change'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/events:
     get:
       operationId: readEvents
@@ -1045,6 +1085,54 @@ components:
         to: {$ref: '#/components/schemas/Call'}
         sales_open: {type: boolean, description: Also false once the train has left `from`.}
         classes: {type: array, items: {$ref: '#/components/schemas/ClassCount'}}
+    TripPage:
+      type: object
+      additionalProperties: false
+      required: [trips]
+      properties:
+        trips: {type: array, items: {$ref: '#/components/schemas/Trip'}}
+        next_cursor: {type: string, description: Absent on the last page.}
+    Trip:
+      type: object
+      additionalProperties: false
+      required: [train, date, from, to, from_call, to_call, delay_minutes, cancelled, sales_open, classes]
+      properties:
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        from: {$ref: '#/components/schemas/Call'}
+        to: {$ref: '#/components/schemas/Call'}
+        from_call: {type: string, description: 'The `from` of a line for this trip: the code, or `CODE#N` if the train calls there again.'}
+        to_call: {type: string, description: The `to` of that line.}
+        delay_minutes: {type: integer, description: The times do not include it.}
+        cancelled: {type: boolean, description: 'Whether the train, or its call at either station, is cancelled.'}
+        sales_open: {type: boolean, description: Also false once the train has left `from`.}
+        classes: {type: array, items: {$ref: '#/components/schemas/ClassCount'}}
+    Stations:
+      type: object
+      additionalProperties: false
+      required: [stations]
+      properties:
+        stations:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [code, name]
+            properties:
+              code: {$ref: '#/components/schemas/Label'}
+              name: {type: string}
+              time_zone: {type: string, description: An IANA name. Absent if none is set.}
+    TimeZonesRequest:
+      type: object
+      additionalProperties: false
+      required: [time_zones]
+      properties:
+        time_zones:
+          description: IANA names by station code. An empty name removes the zone.
+          type: object
+          minProperties: 1
+          maxProperties: 4096
+          additionalProperties: {type: string}
     ClassCount:
       type: object
       additionalProperties: false

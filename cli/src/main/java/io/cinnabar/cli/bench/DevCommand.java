@@ -4,12 +4,18 @@ import io.cinnabar.benchmark.demo.Demo;
 import io.cinnabar.benchmark.demo.DemoSize;
 import io.cinnabar.benchmark.demo.DevelopmentCluster;
 import io.cinnabar.cli.support.DevelopmentClusterLink;
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.ClientSettings;
+import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.localcluster.LocalClusterOptions;
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.timetable.gtfs.Timetable;
+import io.cinnabar.timetable.load.TimeZoneLoader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -55,15 +61,22 @@ public final class DevCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
         DemoSize size = DemoSize.chooseForThisMachine();
-        List<DepartureDefinition> timetable = timetableOptions
-                .readFeed(spec.commandLine().getErr())
-                .orElseGet(() -> isEmpty ? List.of() : Demo.generateTimetable(size));
+        Optional<Timetable> feed =
+                timetableOptions.readTimetable(spec.commandLine().getErr());
+        List<DepartureDefinition> timetable =
+                feed.map(Timetable::listDepartures).orElseGet(() -> isEmpty ? List.of() : Demo.generateTimetable(size));
         LocalClusterOptions options = LocalClusterOptions.ofReplicaCount(replicaCount)
                 .withBasePort(basePort)
                 .withDirectory(directory)
                 .withTls(isTlsEnabled);
         out.printf("Starting %d replica processes%n", replicaCount);
         try (DevelopmentCluster cluster = DevelopmentCluster.start(options, size.workerCount(), timetable)) {
+            if (feed.isPresent()) {
+                try (CinnabarClient client =
+                        CinnabarClient.connect(ClientSettings.load(cluster.getClientPropertiesFile()))) {
+                    TimeZoneLoader.storeTimeZones(OperationSubmitter.forClient(client, Duration.ZERO), feed.get());
+                }
+            }
             DevelopmentClusterLink.create(cluster.getClientPropertiesFile());
             printCluster(out, cluster, timetable);
             cluster.superviseReplicas(out::println);

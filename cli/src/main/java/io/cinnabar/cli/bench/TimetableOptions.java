@@ -2,6 +2,7 @@ package io.cinnabar.cli.bench;
 
 import io.cinnabar.cli.timetable.FeedOptions;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.timetable.gtfs.Timetable;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +26,10 @@ final class TimetableOptions {
 
     /** Returns the departures of the feed, if one was given, and prints its warnings to {@code errorOutput}. */
     Optional<List<DepartureDefinition>> readFeed(PrintWriter errorOutput) {
-        return Optional.ofNullable(feedPath).map(path -> feedOptions.readDepartures(path, errorOutput));
+        return readTimetable(errorOutput).map(Timetable::listDepartures);
+    }
+
+    Optional<Timetable> readTimetable(PrintWriter errorOutput) {
+        return Optional.ofNullable(feedPath).map(path -> feedOptions.readUnscheduledTimetable(path, errorOutput));
     }
 }

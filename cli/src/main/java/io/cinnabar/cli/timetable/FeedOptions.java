@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.cinnabar.cli.support.DateConverter;
-import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.timetable.gtfs.AssignedNames;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.gtfs.Feed;
@@ -90,11 +89,11 @@ public final class FeedOptions {
     @Nullable
     Set<Integer> routeTypes;
 
-    /** Returns the feed's departures without a schedule for closing and retiring them. */
-    public List<DepartureDefinition> readDepartures(Path feedPath, PrintWriter err) {
+    /** Returns the feed without a schedule for closing and retiring its departures. */
+    public Timetable readUnscheduledTimetable(Path feedPath, PrintWriter err) {
         Timetable timetable = readTimetable(feedPath, null, null);
         timetable.summary().warnings().forEach(warning -> err.println("warning: " + warning));
-        return timetable.listDepartures();
+        return timetable;
     }
 
     Timetable readTimetable(Path feedPath, @Nullable Duration closeBefore, @Nullable Duration retireAfter) {

@@ -15,6 +15,7 @@ import io.cinnabar.timetable.load.ConcurrentChangeException;
 import io.cinnabar.timetable.load.Difference;
 import io.cinnabar.timetable.load.LoadOptions;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
+import io.cinnabar.timetable.load.TimeZoneLoader;
 import io.cinnabar.timetable.load.TimetableLoader;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -188,6 +189,9 @@ public final class ImportCommand extends ClientCommand {
         isLoadStarted = !isDiff && loader.canLoad();
         if (isLoadStarted) {
             loader.load();
+            if (!TimeZoneLoader.storeTimeZones(submitter, timetable)) {
+                printWarning("the cluster has no room for the time zones of all stations");
+            }
         }
         TimetableLoader.Report report = loader.getReport();
         report.loadWarnings().forEach(this::printWarning);

@@ -12,12 +12,16 @@ import java.util.function.Consumer;
  *
  * <pre>
  * header  i32 offset of the table, i32 its capacity in rows, i32 segment count, i32 root of the shared segment,
- *         i64 sum of the hashes of the details that commands have stored, 8 bytes of the {@link NameTable}
+ *         i64 sum of the hashes of the details that commands have stored, 8 bytes of the {@link NameTable},
+ *         i64 the state machine's
  * row     i64 key, i32 root, 4 bytes of padding
  * </pre>
  */
 public final class Partition implements AutoCloseable {
     public static final int COUNT = 256;
+
+    /** A word of the header that belongs to the state machine. */
+    public static final int APPLICATION_WORD_OFFSET = 32;
 
     private static final int TABLE_OFFSET = 0;
     private static final int CAPACITY_OFFSET = 4;

@@ -6,6 +6,7 @@ import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.StopTimes;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

@@ -12,6 +12,7 @@ import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.protocol.inventory.StopTimes;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -291,6 +292,15 @@ public final class DepartureHeader {
     /** Returns whether the train has yet to arrive at its last stop. Old entries ignore this. */
     public boolean isBeforeArrival() {
         return departure.rules.hasStopTimes() && departure.logTime < getArrivalTime();
+    }
+
+    /** Returns whether the run without its delay overlaps the inclusive interval. */
+    public boolean isScheduledWithin(long startTime, long endTime) {
+        if (startTime == Long.MIN_VALUE && endTime == Long.MAX_VALUE) {
+            return true;
+        }
+        long delayMillis = 60_000L * decodeState().delayMinutes();
+        return getLong(FIRST_LEAVE_TIME_OFFSET) - delayMillis <= endTime && getArrivalTime() - delayMillis >= startTime;
     }
 
     public long getArrivalTime() {

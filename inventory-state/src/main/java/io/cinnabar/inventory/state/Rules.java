@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
  * @param hasAcceptanceMarkers retries of release 0.1 are matched by markers and by the fingerprint in a probe
  * @param findsFormerResults a keyed request adopts the result that release 0.1 stored for its command
  * @param recordsRequestKeys every accepted request with a caller's key leaves a record with its whole fingerprint
+ * @param hasTimetableRevisions a partition has a revision that follows its definitions
  */
 public record Rules(
         EngineRules engine,
@@ -51,7 +52,8 @@ public record Rules(
         boolean matchesCallsByPosition,
         boolean hasAcceptanceMarkers,
         boolean findsFormerResults,
-        boolean recordsRequestKeys) {
+        boolean recordsRequestKeys,
+        boolean hasTimetableRevisions) {
     private static final Rules[] BY_VERSION = IntStream.rangeClosed(FormatVersion.V1, FormatVersion.CURRENT)
             .mapToObj(Rules::resolveRules)
             .toArray(Rules[]::new);
@@ -86,6 +88,7 @@ public record Rules(
                 /* matchesCallsByPosition= */ version >= FormatVersion.V6,
                 /* hasAcceptanceMarkers= */ version == FormatVersion.V6,
                 /* findsFormerResults= */ version <= FormatVersion.V6,
-                /* recordsRequestKeys= */ version >= FormatVersion.V7);
+                /* recordsRequestKeys= */ version >= FormatVersion.V7,
+                /* hasTimetableRevisions= */ version >= FormatVersion.V7);
     }
 }

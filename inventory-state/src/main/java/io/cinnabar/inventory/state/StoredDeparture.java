@@ -3,8 +3,10 @@ package io.cinnabar.inventory.state;
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.image.Image;
+import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.DefinitionKey;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
@@ -106,7 +108,7 @@ public final class StoredDeparture {
         return !isImageFullFor(Math.max(DepartureHeader.getRootBytes(definition), encodedBytes));
     }
 
-    boolean isImageFullFor(int byteCount) {
+    public boolean isImageFullFor(int byteCount) {
         return image.isFullFor(byteCount, rules.engine());
     }
 
@@ -123,6 +125,7 @@ public final class StoredDeparture {
         image.putLong(root + RootLayout.RETIRED_TIME_OFFSET, 0);
         header.writeGeometry(definition);
         header.writeState(definition, state, importRecord);
+        advanceRevision();
     }
 
     /** Replaces the state, and keeps all else. */
@@ -180,6 +183,7 @@ public final class StoredDeparture {
         if (header.getStatus() != Status.RETIRED) {
             events.emitDeparture(EventType.DEPARTURE_RETIRED, this);
             events.emitDefinition(new DefinitionKey(key, header.getDefinitionHash()), header::writeDefinition);
+            advanceRevision();
         }
         replaceRoot(RootLayout.MIN_ROOT_BYTES);
         removeIfEmpty();
@@ -280,5 +284,19 @@ public final class StoredDeparture {
         getSegment().setRoot(newRoot);
         root = newRoot;
         header.refresh();
+    }
+
+    /** Returns the {@link io.cinnabar.protocol.inventory.TimetableRevisions revision} of the segment's partition. */
+    public long getRevision() {
+        return image.getLength() == 0 ? 0 : image.getLong(Partition.APPLICATION_WORD_OFFSET);
+    }
+
+    /** A hash chain, unlike a counter, also differs between the histories before and after a restore. */
+    private void advanceRevision() {
+        if (rules.hasTimetableRevisions()) {
+            image.putLong(
+                    Partition.APPLICATION_WORD_OFFSET,
+                    Hashes.hashId(getRevision(), Hashes.hashId(key, header.getDefinitionHash())));
+        }
     }
 }

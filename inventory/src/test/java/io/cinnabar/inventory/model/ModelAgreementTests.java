@@ -36,8 +36,12 @@ class ModelAgreementTests {
     private static final int STEP_COUNT = 2000;
 
     /** These read what other queries return, in another form, and have tests of their own. */
-    private static final EnumSet<Opcode> UNMODELED_OPCODES =
-            EnumSet.of(Opcode.SCAN_DEPARTURES, Opcode.SCAN_BOOKINGS, Opcode.GET_STORED_DEFINITION);
+    private static final EnumSet<Opcode> UNMODELED_OPCODES = EnumSet.of(
+            Opcode.SCAN_DEPARTURES,
+            Opcode.SCAN_BOOKINGS,
+            Opcode.GET_STORED_DEFINITION,
+            Opcode.GET_TIMETABLE_REVISIONS,
+            Opcode.LIST_DEFINITIONS);
 
     private record Request(Command<?> command, UUID requestId, long deadline) {}
 

@@ -36,6 +36,7 @@ import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
 import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.TaggedDeparture;
+import io.cinnabar.protocol.inventory.TripState;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ final class ModelInventory {
     private final ModelHistory history = new ModelHistory();
     private ImportFence fence = ImportFence.INITIAL;
     private byte[] feedRecords = new byte[0];
+    private final Map<String, String> timeZones = new HashMap<>();
     private long now;
 
     /** What each tag that the state machine has returned stands for. */
@@ -195,6 +197,12 @@ final class ModelInventory {
                     return applyUnrecorded(fenced.command());
                 });
             case Command.Conditional conditional -> applyConditional(conditional);
+            case Command.SetTimeZones setting -> {
+                Map<String, String> before = Map.copyOf(timeZones);
+                setting.zonesByCode()
+                        .forEach((code, zone) -> timeZones.compute(code, (_, _) -> zone.isEmpty() ? null : zone));
+                yield before.equals(timeZones) ? Change.UNCHANGED : Change.UPDATED;
+            }
             case Command.RecordedImport recorded -> applyRecorded(recorded);
             case Command.SetFeedRecords update ->
                 applyFenced(update.importId(), update.expectedFence(), () -> {
@@ -233,6 +241,11 @@ final class ModelInventory {
                 get.ranges().stream()
                         .map(range -> toResult(() -> readAvailability(range)))
                         .toList();
+            case Query.GetTripStates get ->
+                get.ranges().stream()
+                        .map(range -> toResult(() -> readTripState(range)))
+                        .toList();
+            case Query.GetTimeZones _ -> Map.copyOf(timeZones);
             case Query.GetImportFence _ -> fence;
             case Query.GetImportRecord get ->
                 ByteBuffer.wrap(get.departure() == null ? feedRecords : readImportRecord(get.departure()));
@@ -618,6 +631,15 @@ final class ModelInventory {
                         && !departure.hasLeft(range.fromStop(), now)
                         && !departure.isDisrupted(range.fromStop(), range.toStop()),
                 freeSeatCounts);
+    }
+
+    private TripState readTripState(LegRange range) {
+        ModelDeparture departure = getDeparture(range.departure());
+        return new TripState(
+                readAvailability(range),
+                departure.delayMinutes,
+                departure.isDisrupted(range.fromStop(), range.toStop()),
+                departure.isRemovedFromTimetable && departure.status != Status.OPEN);
     }
 
     private SeatMap readSeatMap(LegRange range) {

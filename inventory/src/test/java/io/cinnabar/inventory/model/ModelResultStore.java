@@ -67,7 +67,7 @@ final class ModelResultStore {
 
     private static long getFirstSegmentKey(Command<?> command) {
         return switch (command) {
-            case Command.SetFeedRecords _ -> ImportFence.SEGMENT_KEY;
+            case Command.SetFeedRecords _, Command.SetTimeZones _ -> ImportFence.SEGMENT_KEY;
             case Command.BookingUpdate update ->
                 update.reference().keys().getFirst().segmentKey();
             case Command.BookingCommand creation ->

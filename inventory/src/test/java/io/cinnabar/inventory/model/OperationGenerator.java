@@ -88,6 +88,10 @@ final class OperationGenerator {
     }
 
     Command<?> createCommand() {
+        if (isChosen(1)) {
+            return new Command.SetTimeZones(
+                    Map.of("S" + random.nextInt(3), chooseOne(List.of("", "UTC", "Europe/Paris"))));
+        }
         if (isChosen(12)) {
             Command.DepartureCommand command = createDepartureCommand(chooseOne(departures));
             if (command.getOpcode().canBeConditional() && isChosen(30)) {
@@ -123,7 +127,11 @@ final class OperationGenerator {
     }
 
     Query<?> createQuery() {
-        return switch (random.nextInt(10)) {
+        return switch (random.nextInt(11)) {
+            case 10 ->
+                isChosen(20)
+                        ? new Query.GetTimeZones()
+                        : new Query.GetTripStates(createList(1 + random.nextInt(3), this::createRange));
             case 9 -> new Query.GetImportRecord(isChosen(20) ? null : chooseOne(departures));
             case 8 ->
                 new Query.GetSummaries(departures.stream()

@@ -618,6 +618,35 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         }
     }
 
+    /** Sets the time zones of some stations, by code; an empty zone removes one. The replicas do not interpret the names. */
+    record SetTimeZones(Map<String, String> zonesByCode) implements Command<Change> {
+        public SetTimeZones {
+            Limits.checkRange("station count", zonesByCode.size(), 1, TimeZones.MAX_CHANGE_COUNT);
+            zonesByCode.forEach(TimeZones::checkEntry);
+            zonesByCode = Map.copyOf(zonesByCode);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.SET_TIME_ZONES;
+        }
+
+        @Override
+        public Result<Change> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, Change::read);
+        }
+
+        @Override
+        public DeclaredKeys collectKeys() {
+            return DeclaredKeys.collectFenced(new DeclaredKeys(0));
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            writer.writeBytes(TimeZones.encode(zonesByCode));
+        }
+    }
+
     /** Sets how late the train runs. Each stop stays on sale, and the departure exists, for that much longer. */
     record SetDelay(DepartureId departure, int delayMinutes) implements DepartureCommand {
         public SetDelay {

@@ -8,7 +8,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,25 @@ public final class DefinitionCodec {
     /** Decodes only the stops of a valid definition. {@code reader} is positioned after the id. */
     public static List<Stop> decodeStops(ByteReader reader) {
         return new DefinitionCodec().readStops(reader);
+    }
+
+    /** Counts the seats of each class in a valid definition, in the order of the classes. It follows {@link #decodeStops}. */
+    public static Map<String, Integer> decodeClassSizes(ByteReader reader) {
+        Varints.readSigned(reader);
+        Varints.readSigned(reader);
+        Map<String, Integer> seatCounts = new LinkedHashMap<>();
+        String travelClass = "";
+        int seatCount = 0;
+        for (int remaining = reader.readUnsignedByte(); remaining > 0; remaining--) {
+            reader.skip(reader.readUnsignedByte());
+            if (!reader.readBoolean()) {
+                travelClass = readText(reader);
+                reader.readEnum(KINDS);
+                seatCount = SeatLabelCodec.skip(reader);
+            }
+            seatCounts.merge(travelClass, seatCount, Integer::sum);
+        }
+        return seatCounts;
     }
 
     /** Finds the names of one line in a valid definition. Decoding all of it would cost more than the sale itself. */

@@ -8,7 +8,8 @@ import java.util.Optional;
 
 /**
  * Reads a definition, as {@link DefinitionCodec} encodes it, if the state still stores it. Unlike
- * {@link Query.GetDeparture}, it finds that of a departure whose retirement has not yet emitted its events.
+ * {@link Query.GetDeparture}, it finds that of a departure whose retirement has not yet emitted its events. The key may have
+ * {@link DepartureDefinition#ANY_HASH}.
  */
 public record DefinitionLookup(DefinitionKey key) implements Operation<Optional<byte[]>> {
     @Override

@@ -8,6 +8,8 @@ import io.cinnabar.protocol.Varints;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,27 +55,45 @@ public sealed interface Query<T> extends Operation<Result<T>> {
 
         @Override
         public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
-            DeclaredKeys keys = new DeclaredKeys(ranges.size());
-            for (LegRange range : ranges) {
-                keys.add(range.departure().getSegmentKey(), Parts.toPartMask(Parts.ALL_COACHES));
-            }
-            int offset = keys.beginEnvelope(writer);
-            Opcode.GET_AVAILABILITY.write(writer).writeByte(ranges.size());
-            for (LegRange range : ranges) {
-                writer.writeByte(keys.indexOf(range.departure().getSegmentKey()))
-                        .writeByte(range.fromStop())
-                        .writeByte(range.toStop());
-            }
-            Envelope.end(writer, offset);
+            encodeRanges(writer, Opcode.GET_AVAILABILITY, ranges);
         }
 
         @Override
         public Result<List<Result<Availability>>> decodeResult(ByteReader reader) {
-            List<Result<Availability>> results = new ArrayList<>(ranges.size());
-            for (int index = 0; index < ranges.size(); index++) {
-                results.add(ResultCodec.readResult(reader, Availability::read));
-            }
-            return new Result.Accepted<>(Collections.unmodifiableList(results));
+            return decodeRanges(reader, ranges, Availability::read);
+        }
+    }
+
+    /** Is {@link GetAvailability}, with each range's delay and cancellation. */
+    record GetTripStates(List<LegRange> ranges) implements Query<List<Result<TripState>>> {
+        public GetTripStates {
+            Limits.checkRange("range count", ranges.size(), 1, Limits.MAX_AVAILABILITY_RANGES);
+            ranges = List.copyOf(ranges);
+        }
+
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            encodeRanges(writer, Opcode.GET_TRIP_STATES, ranges);
+        }
+
+        @Override
+        public Result<List<Result<TripState>>> decodeResult(ByteReader reader) {
+            return decodeRanges(reader, ranges, TripState::read);
+        }
+    }
+
+    /** Reads the time zones of all stations that have one, by code. */
+    record GetTimeZones() implements Query<Map<String, String>> {
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            int offset = Envelope.begin(writer, 1);
+            Envelope.writeKey(writer, ImportFence.SEGMENT_KEY, Parts.HEADER_MASK);
+            Envelope.end(Opcode.GET_TIME_ZONES.write(writer), offset);
+        }
+
+        @Override
+        public Result<Map<String, String>> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, TimeZones::decode);
         }
     }
 
@@ -231,5 +251,29 @@ public sealed interface Query<T> extends Operation<Result<T>> {
         Envelope.writeKey(writer, departure.getSegmentKey(), partMask);
         opcode.write(writer);
         return offset;
+    }
+
+    private static void encodeRanges(ByteWriter writer, Opcode opcode, List<LegRange> ranges) {
+        DeclaredKeys keys = new DeclaredKeys(ranges.size());
+        for (LegRange range : ranges) {
+            keys.add(range.departure().getSegmentKey(), Parts.toPartMask(Parts.ALL_COACHES));
+        }
+        int offset = keys.beginEnvelope(writer);
+        opcode.write(writer).writeByte(ranges.size());
+        for (LegRange range : ranges) {
+            writer.writeByte(keys.indexOf(range.departure().getSegmentKey()))
+                    .writeByte(range.fromStop())
+                    .writeByte(range.toStop());
+        }
+        Envelope.end(writer, offset);
+    }
+
+    private static <T> Result<List<Result<T>>> decodeRanges(
+            ByteReader reader, List<LegRange> ranges, Function<ByteReader, T> valueDecoder) {
+        List<Result<T>> results = new ArrayList<>(ranges.size());
+        for (int index = 0; index < ranges.size(); index++) {
+            results.add(ResultCodec.readResult(reader, valueDecoder));
+        }
+        return new Result.Accepted<>(Collections.unmodifiableList(results));
     }
 }

@@ -58,14 +58,16 @@ final class SeatLabelCodec {
         return labels;
     }
 
-    /** Advances past the labels of a valid definition. */
-    static void skip(ByteReader reader) {
-        for (int remaining = reader.readUnsignedByte() + 1; remaining > 0; ) {
+    /** Advances past the labels of a valid definition, and returns their count. */
+    static int skip(ByteReader reader) {
+        int labelCount = reader.readUnsignedByte() + 1;
+        for (int remaining = labelCount; remaining > 0; ) {
             boolean isLiteral = reader.readUnsignedByte() == LITERAL;
             int length = reader.readUnsignedByte();
             reader.skip(isLiteral ? length : 0);
             remaining -= isLiteral ? 1 : length;
         }
+        return labelCount;
     }
 
     /** Decodes only the label at {@code seatIndex}, of the valid labels that start at {@code offset}. */

@@ -61,7 +61,7 @@ class InventoryApiTests {
         assertThat(cluster.getRoutes()).allSatisfy(route -> {
             boolean isInventoryRead = route.path().equals("/v1/availability")
                     || (route.method().equals("GET")
-                            && route.path().matches("/v1/(departures|bookings|events|export).*"));
+                            && route.path().matches("/v1/(departures|bookings|events|export|trips|stations).*"));
             assertThat(route.usesReadThread()).as(route.path()).isEqualTo(isInventoryRead);
         });
     }
@@ -99,6 +99,7 @@ class InventoryApiTests {
         for (String action : List.of("checkpoint", "digest", "transfer-leadership")) {
             client.post("/v1/admin/" + action, "{}").expectStatus(202);
         }
+        searchTrips();
         manageDisruption();
         await().until(() ->
                 !client.get("/v1/status").expectStatus(200).get("digests").isEmpty());
@@ -116,6 +117,29 @@ class InventoryApiTests {
                 .containsExactlyInAnyOrderElementsOf(OpenApiDocument.listOperations().stream()
                         .map(operation -> operation.substring(0, operation.lastIndexOf(' ')))
                         .toList());
+    }
+
+    private void searchTrips() {
+        String search = "/v1/trips?from=zurich+hb&to=BN&departs_after=2040-03-01T09:00:00%2B01:00&limit=1";
+        JsonNode page = client.get(search).expectStatus(200);
+        assertThat(page.at("/trips/0/from_call").asString()).isEqualTo("ZH");
+        assertThat(client.get(search + "&cursor=" + page.get("next_cursor").asString())
+                        .expectStatus(200)
+                        .at("/trips/0/train"))
+                .isNotEqualTo(page.at("/trips/0/train"));
+        client.get(search.replace("BN", "Basel")).expectProblem(422, "stop-not-found");
+        List.of(
+                        search.replace("%2B", "+"),
+                        search + "&cursor=1",
+                        search + "00",
+                        search.replace("&to=BN", ""),
+                        search + "&departs_before=2041-01-01T00:00:00Z")
+                .forEach(path -> client.get(path).expectProblem(400, "invalid-request"));
+        client.post("/v1/stations/time-zones", "{'time_zones': {'BN': 'Bern'}}").expectProblem(400, "invalid-request");
+        client.post("/v1/stations/time-zones", "{'time_zones': {'BN': 'Europe/Zurich'}}")
+                .expectStatus(200);
+        assertThat(client.get("/v1/stations").expectStatus(200).findValuesAsString("time_zone"))
+                .containsExactly("Europe/Zurich");
     }
 
     private void manageDisruption() {

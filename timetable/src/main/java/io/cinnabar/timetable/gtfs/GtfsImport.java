@@ -108,6 +108,7 @@ public final class GtfsImport {
                 names,
                 coveredDates,
                 compositionNames,
+                tripReader.mapTimeZones(zone),
                 summarize(importedTrains, compositionNames, zone));
     }
 

@@ -1,12 +1,16 @@
 package io.cinnabar.timetable.gtfs;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cinnabar.timetable.csv.CsvRow;
 import io.cinnabar.timetable.csv.Location;
 import io.cinnabar.timetable.itinerary.Station;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The stations of {@code stops.txt}. A platform stands for its parent, so a change of platform moves no booking. */
 final class Stations {
@@ -19,7 +23,11 @@ final class Stations {
     private final Map<String, Integer> codeUseCounts = new HashMap<>();
     private final Map<String, Station> stationsByStopId = new HashMap<>();
 
-    Stations(Feed feed) {
+    /** Has no entry for a stop without a {@code stop_timezone}, and an empty one for an invalid value. */
+    private final Map<String, String> zonesById = new HashMap<>();
+
+    Stations(Feed feed, Warnings warnings) {
+        Set<String> knownZones = ZoneId.getAvailableZoneIds();
         Map<String, Location> firstLocationsByParentId = new LinkedHashMap<>();
         feed.readFile("stops.txt", List.of("stop_id"), csvRow -> {
             Row row = new Row(
@@ -32,6 +40,17 @@ final class Stations {
                 throw csvRow.createError("stop_id", "has an earlier row with other values");
             }
             firstLocationsByParentId.putIfAbsent(row.parentId(), csvRow.getLocation());
+            String zone = csvRow.getText("stop_timezone");
+            if (knownZones.contains(zone)) {
+                zonesById.putIfAbsent(row.id(), zone);
+            } else if (!zone.isEmpty()) {
+                zonesById.putIfAbsent(row.id(), "");
+                warnings.add(
+                        csvRow.getLocation(),
+                        "stop_timezone",
+                        zone,
+                        "is not a time zone such as Europe/Paris, and is ignored");
+            }
         });
         firstLocationsByParentId.forEach((parentId, location) -> {
             if (!parentId.isEmpty() && !rows.containsKey(parentId)) {
@@ -63,6 +82,17 @@ final class Stations {
             boolean hasUniqueCode = !root.code().isEmpty() && codeUseCounts.getOrDefault(root.code(), 0) == 1;
             return new Station(Labels.toLabel(hasUniqueCode ? root.code() : root.id()), Labels.toName(root.name()));
         });
+    }
+
+    /** Returns the time zones of the stations that {@link #getStation} has returned, by code. A platform has its station's. */
+    Map<String, String> mapTimeZones(ZoneId agencyZone) {
+        Map<String, String> zonesByCode = new HashMap<>();
+        stationsByStopId.forEach((stopId, station) -> zonesByCode.put(
+                station.code(),
+                zonesById.getOrDefault(
+                        findRoot(requireNonNull(rows.get(stopId))).id(), agencyZone.getId())));
+        zonesByCode.values().removeIf(String::isEmpty);
+        return zonesByCode;
     }
 
     private Row findRoot(Row stop) {

@@ -10,6 +10,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -29,6 +30,7 @@ public record Timetable(
         Set<String> trainNames,
         Set<LocalDate> coveredDates,
         CompositionNames compositionNames,
+        Map<String, String> timeZonesByCode,
         Summary summary) {
     public static final int MAX_DEPARTURE_COUNT = 1_000_000;
 

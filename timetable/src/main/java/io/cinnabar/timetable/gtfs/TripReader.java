@@ -1,5 +1,6 @@
 package io.cinnabar.timetable.gtfs;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.cinnabar.protocol.inventory.Limits;
@@ -9,6 +10,7 @@ import io.cinnabar.timetable.csv.Location;
 import io.cinnabar.timetable.csv.NumberDigits;
 import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.itinerary.Call;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -44,6 +46,7 @@ final class TripReader {
 
     private final Feed feed;
     private final Warnings warnings;
+    private @Nullable Stations stations;
     private final Map<String, Trip> trips = new LinkedHashMap<>();
     private final SimilarIds similarTrips = new SimilarIds("trips.txt", trips.keySet());
     private final Map<String, List<StopTime>> stopTimesByTrip = new HashMap<>();
@@ -78,7 +81,8 @@ final class TripReader {
         addedServices.keySet().removeAll(usedServices);
         addedServices.values().forEach(row -> similarServices.requireNoSimilarId(row, "service_id"));
         settings.assignedNames().requireKnownTrips(trips.keySet());
-        Stations stations = new Stations(feed);
+        Stations stations = new Stations(feed, warnings);
+        this.stations = stations;
         feed.readFile(
                 STOP_TIMES_FILE, List.of("trip_id", "stop_id", "stop_sequence"), row -> readStopTime(row, stations));
         feed.readOptionalFile(
@@ -381,5 +385,10 @@ final class TripReader {
 
     static String formatTime(int seconds) {
         return String.format(Locale.ROOT, "%02d:%02d:%02d", seconds / 3600, seconds / 60 % 60, seconds % 60);
+    }
+
+    /** Follows {@link #readRuns}. */
+    Map<String, String> mapTimeZones(ZoneId agencyZone) {
+        return requireNonNull(stations).mapTimeZones(agencyZone);
     }
 }

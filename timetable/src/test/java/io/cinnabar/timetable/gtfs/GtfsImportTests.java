@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -314,6 +315,17 @@ class GtfsImportTests {
         Bytes.putInt(bytes, new String(bytes, StandardCharsets.ISO_8859_1).lastIndexOf("trips.txt") - 22, 1000);
         Files.write(zipFile, bytes);
         assertThatThrownBy(() -> read(zipFile, MONDAY, MONDAY, null)).hasMessageContaining("declared size");
+    }
+
+    @Test
+    void stationHasItsOwnTimeZoneOrElseTheAgencys() throws IOException {
+        feed.put(
+                "stops.txt",
+                "stop_id,stop_code,stop_name,parent_station,stop_timezone\na,A,Alpha,,\nb,,Platform,p,Europe/Paris\np,B,Beta,,America/Winnipeg\nc,C,Gamma,,Central\n");
+        Timetable timetable = read(MONDAY, MONDAY);
+
+        assertThat(timetable.timeZonesByCode()).isEqualTo(Map.of("A", "America/Toronto", "B", "America/Winnipeg"));
+        assertThat(timetable.summary().warnings()).singleElement().asString().contains("stop_timezone", "Central");
     }
 
     private void putTwoStopTrips(

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -151,7 +152,15 @@ public final class Workload {
 
     Query<?> drawQuery() {
         return switch (random.nextInt(bookings.isEmpty() ? 4 : 6)) {
-            case 0 -> new Query.GetAvailability(List.of(drawRange(), drawRange(), drawRange()));
+            case 0 -> {
+                List<LegRange> ranges = List.of(drawRange(), drawRange(), drawRange());
+                yield switch (ranges.getFirst().fromStop()) {
+                    case 0 -> new Query.GetTripStates(ranges);
+                    case 1 ->
+                        ranges.getLast().fromStop() == 0 ? new Query.GetTimeZones() : new Query.GetAvailability(ranges);
+                    default -> new Query.GetAvailability(ranges);
+                };
+            }
             case 1 -> {
                 LegRange range = drawRange();
                 yield range.fromStop() == 0
@@ -219,7 +228,11 @@ public final class Workload {
                 plannedCommands.add(new Command.RetireDeparture(departure));
                 yield new Command.SetSalesOpen(departure, false);
             }
-            case 1 -> new Command.SetSeatsBlocked(departure, List.of(drawSeat()), random.nextBoolean());
+            case 1 -> {
+                plannedCommands.add(new Command.SetTimeZones(
+                        Map.of("S" + departureCommandCount % STOP_COUNT, departureCommandCount % 3 == 0 ? "" : "UTC")));
+                yield new Command.SetSeatsBlocked(departure, List.of(drawSeat()), random.nextBoolean());
+            }
             default -> {
                 plannedCommands.add(new Command.SetSalesOpen(departure, true));
                 yield new Command.LoadDeparture(drawDefinition(departure));

@@ -1,7 +1,5 @@
-package io.cinnabar.inventory.state;
+package io.cinnabar.protocol.inventory;
 
-import io.cinnabar.protocol.inventory.DepartureId;
-import io.cinnabar.protocol.inventory.Stop;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -12,13 +10,13 @@ import org.jspecify.annotations.Nullable;
  * The log times by which a train has left each stop, delay included. A stop without a time takes that of the next stop
  * with one. If no such stop follows, the train has left once its service date has ended in every time zone.
  */
-final class StopTimes {
+public final class StopTimes {
     /** From the start of a date in UTC to its end in UTC-12. */
     private static final Duration SERVICE_DATE_END = Duration.ofHours(36);
 
     private final long[] leaveTimes;
 
-    StopTimes(DepartureId id, List<Stop> stops, int delayMinutes) {
+    public StopTimes(DepartureId id, List<Stop> stops, int delayMinutes) {
         long serviceDateEnd = Duration.ofDays(id.getServiceDate().toEpochDay())
                 .plus(SERVICE_DATE_END)
                 .toMillis();
@@ -34,7 +32,7 @@ final class StopTimes {
     }
 
     /** Returns the latest time that any of {@code stops} has, or 0. */
-    static long findLatestTime(List<Stop> stops) {
+    public static long findLatestTime(List<Stop> stops) {
         long latestTime = 0;
         for (Stop stop : stops) {
             latestTime = Math.max(latestTime, toMillis(stop.departureTime(), toMillis(stop.arrivalTime(), 0)));
@@ -42,20 +40,20 @@ final class StopTimes {
         return latestTime;
     }
 
-    long getLeaveTime(int stopIndex) {
+    public long getLeaveTime(int stopIndex) {
         return leaveTimes[stopIndex];
     }
 
-    long getFirstLeaveTime() {
+    public long getFirstLeaveTime() {
         return Arrays.stream(leaveTimes).min().orElseThrow();
     }
 
     /** Returns when the train has left every stop at which a journey can start. */
-    long getLastLeaveTime() {
+    public long getLastLeaveTime() {
         return Arrays.stream(leaveTimes, 0, leaveTimes.length - 1).max().orElseThrow();
     }
 
-    long getArrivalTime() {
+    public long getArrivalTime() {
         return Arrays.stream(leaveTimes).max().orElseThrow();
     }
 

@@ -1,0 +1,213 @@
+package io.cinnabar.client.named;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cinnabar.protocol.inventory.TimetableRevisions;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The timetable by route and time, at one {@link TimetableRevisions revision} of each partition or later. Immutable. */
+final class TripIndex {
+    static final TripIndex EMPTY = new TripIndex(
+            new long[0],
+            Collections.nCopies(TimetableRevisions.PARTITION_COUNT, List.of()),
+            Map.of(),
+            new StationIndex(Set.of()),
+            0);
+
+    /** The order of trips, and the content of a cursor. */
+    record Position(long boardingTime, long segmentKey, int fromStop) implements Comparable<Position> {
+        private static final Comparator<Position> ORDER = Comparator.comparingLong(Position::boardingTime)
+                .thenComparingLong(Position::segmentKey)
+                .thenComparingInt(Position::fromStop);
+
+        static Position parse(String cursor) {
+            if (cursor.length() != 34 || !cursor.chars().allMatch(HexFormat::isHexDigit)) {
+                throw new IllegalArgumentException("cursor=%.64s is not the next_cursor of a page".formatted(cursor));
+            }
+            return new Position(
+                    HexFormat.fromHexDigitsToLong(cursor, 0, 16),
+                    HexFormat.fromHexDigitsToLong(cursor, 16, 32),
+                    HexFormat.fromHexDigits(cursor, 32, 34));
+        }
+
+        String formatCursor() {
+            HexFormat hex = HexFormat.of();
+            return hex.toHexDigits(boardingTime) + hex.toHexDigits(segmentKey) + hex.toHexDigits((byte) fromStop);
+        }
+
+        @Override
+        public int compareTo(Position other) {
+            return ORDER.compare(this, other);
+        }
+    }
+
+    record Candidate(Position position, TripRun run, int toStop) {}
+
+    /** The runs of one route by start time, and the range of their times at each stop relative to that. */
+    private static final class RouteRuns {
+        final List<TripRun> runs;
+        final long[] minOffsets;
+        final long[] maxOffsets;
+
+        RouteRuns(List<TripRun> unsorted) {
+            runs = unsorted.stream()
+                    .sorted(Comparator.comparingLong(TripRun::startTime))
+                    .toList();
+            minOffsets = new long[runs.get(0).getRoute().getCalls().size()];
+            maxOffsets = new long[minOffsets.length];
+            Arrays.fill(minOffsets, Long.MAX_VALUE);
+            for (TripRun run : runs) {
+                for (int index = 0; index < minOffsets.length; index++) {
+                    long offset = run.getLeaveTime(index) - run.startTime();
+                    minOffsets[index] = Math.min(minOffsets[index], offset);
+                    maxOffsets[index] = Math.max(maxOffsets[index], offset);
+                }
+            }
+        }
+
+        /** Adds the runs that leave {@code fromStop} at {@code first} or later, and before {@code endTime}. */
+        void addCandidates(int fromStop, int toStop, Position first, long endTime, List<Candidate> candidates) {
+            int index = findFirstRun(first.boardingTime - maxOffsets[fromStop]);
+            for (; index < runs.size() && runs.get(index).startTime() + minOffsets[fromStop] < endTime; index++) {
+                TripRun run = runs.get(index);
+                Position position = new Position(run.getLeaveTime(fromStop), run.segmentKey(), fromStop);
+                if (position.boardingTime < endTime && position.compareTo(first) >= 0) {
+                    candidates.add(new Candidate(position, run, toStop));
+                }
+            }
+        }
+
+        private int findFirstRun(long minStartTime) {
+            int low = 0;
+            for (int high = runs.size(); low < high; ) {
+                int middle = (low + high) >>> 1;
+                if (runs.get(middle).startTime() < minStartTime) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            return low;
+        }
+    }
+
+    private final long[] revisions;
+    private final List<List<TripRun>> runsByPartition;
+    private final Map<TripRoute, RouteRuns> runsByRoute;
+    private final StationIndex stations;
+    private final long byteCount;
+
+    private TripIndex(
+            long[] revisions,
+            List<List<TripRun>> runsByPartition,
+            Map<TripRoute, RouteRuns> runsByRoute,
+            StationIndex stations,
+            long byteCount) {
+        this.revisions = revisions;
+        this.runsByPartition = runsByPartition;
+        this.runsByRoute = runsByRoute;
+        this.stations = stations;
+        this.byteCount = byteCount;
+    }
+
+    boolean hasRevision(int partition, long revision) {
+        return revisions.length > 0 && revisions[partition] == revision;
+    }
+
+    List<TripRun> getRuns(int partition) {
+        return runsByPartition.get(partition);
+    }
+
+    Set<TripRoute> getRoutes() {
+        return runsByRoute.keySet();
+    }
+
+    StationIndex getStations() {
+        return stations;
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns the index without {@code removed}, which are its own instances by segment key, and with {@code added}. */
+    TripIndex applyChanges(long[] newRevisions, Map<Long, TripRun> removed, List<TripRun> added) {
+        List<List<TripRun>> newPartitions = new ArrayList<>(runsByPartition);
+        regroupRuns(run -> TimetableRevisions.getPartition(run.segmentKey()), this::getRuns, removed, added)
+                .forEach((partition, runs) -> newPartitions.set(partition, List.copyOf(runs)));
+        Map<TripRoute, RouteRuns> newRoutes = new HashMap<>(runsByRoute);
+        regroupRuns(TripRun::getRoute, this::getRouteRuns, removed, added)
+                .forEach((route, runs) ->
+                        newRoutes.compute(route, (unused, old) -> runs.isEmpty() ? null : new RouteRuns(runs)));
+        return new TripIndex(
+                newRevisions,
+                newPartitions,
+                newRoutes,
+                newRoutes.keySet().equals(getRoutes()) ? stations : new StationIndex(newRoutes.keySet()),
+                byteCount
+                        + added.stream().mapToLong(TripRun::byteCount).sum()
+                        - removed.values().stream()
+                                .mapToLong(TripRun::byteCount)
+                                .sum());
+    }
+
+    /** Returns the first {@code query.limit() + 1} trips in order, or throws {@link UnresolvedNameException}. */
+    List<Candidate> findCandidates(TripQuery query) {
+        String fromCode = stations.resolveStation(query.from());
+        String toCode = stations.resolveStation(query.to());
+        Position first = new Position(toCeilingMillis(query.departsAfter()), Long.MIN_VALUE, 0);
+        if (query.cursor() != null) {
+            first = Collections.max(List.of(first, Position.parse(query.cursor())));
+        }
+        long endTime = toCeilingMillis(query.departsBefore());
+        List<Candidate> candidates = new ArrayList<>();
+        for (TripRoute route : stations.listCommonRoutes(fromCode, toCode)) {
+            for (int fromStop = 0; fromStop < route.getCalls().size(); fromStop++) {
+                TripRoute.Call call = route.getCalls().get(fromStop);
+                int toStop =
+                        call.pickupAllowed() && call.code().equals(fromCode) ? route.findToStop(fromStop, toCode) : -1;
+                if (toStop >= 0) {
+                    requireNonNull(runsByRoute.get(route)).addCandidates(fromStop, toStop, first, endTime, candidates);
+                }
+            }
+        }
+        candidates.sort(Comparator.comparing(Candidate::position));
+        return List.copyOf(candidates.subList(0, Math.min(candidates.size(), query.limit() + 1)));
+    }
+
+    private List<TripRun> getRouteRuns(TripRoute route) {
+        RouteRuns found = runsByRoute.get(route);
+        return found == null ? List.of() : found.runs;
+    }
+
+    /** Returns the new content of each group that changes. */
+    private static <K> Map<K, List<TripRun>> regroupRuns(
+            Function<TripRun, K> classifier,
+            Function<K, List<TripRun>> oldGroups,
+            Map<Long, TripRun> removed,
+            List<TripRun> added) {
+        Map<K, List<TripRun>> groups = new HashMap<>();
+        Function<K, List<TripRun>> copyRemaining = key -> oldGroups.apply(key).stream()
+                .filter(run -> !removed.containsKey(run.segmentKey()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        removed.values().forEach(run -> groups.computeIfAbsent(classifier.apply(run), copyRemaining));
+        added.forEach(run ->
+                groups.computeIfAbsent(classifier.apply(run), copyRemaining).add(run));
+        return groups;
+    }
+
+    private static long toCeilingMillis(Instant time) {
+        return time.plusNanos(999_999).toEpochMilli();
+    }
+}
