@@ -31,3 +31,17 @@ Departures share their stops and their relative times, so a further date of a tr
 
 Time zones are a table beside the import's records. In `Stop` they would change the hash of every definition, which an import reads as
 an operator's change.
+
+## Measurements
+
+Three replicas and the generator on 16 shared cores, without sales or TLS; 9,000 trains of 18 stops on 300 lines; skewed searches of six hours, with
+five trips each; 64 connections to one replica; one run each.
+
+| Departures | Searches/s | p99 | First search |
+|---|---|---|---|
+| 9,000, HTTP | 23,400 | 7.1 ms | |
+| 9,000, Java client | 31,300 | 3.4 ms | 0.7 s |
+| 288,000, HTTP | 22,400 | 8.8 ms | 3.8 s |
+
+The command line has no index to keep. With 288,000 departures, building the whole one took 6.8 s (`stations`), so `trips` lists only the departures that run in its
+interval, and takes 2.0 s.

@@ -131,6 +131,8 @@ public final class Main {
         subcommands.put("booking", () -> new ReadCommands.ShowBooking());
         subcommands.put("cancel", () -> new UpdateCommand.Cancel());
         subcommands.put("exchange", () -> new UpdateCommand.Exchange());
+        subcommands.put("amend", () -> new UpdateCommand.Amend());
+        subcommands.put("exchange-for-hold", () -> new UpdateCommand.ExchangeForHold());
         subcommands.put("erase-details", () -> new UpdateCommand.EraseDetails());
         subcommands.put("departure", () -> new ReadCommands.ShowDeparture());
         subcommands.put("departures", () -> new ListDeparturesCommand());

@@ -27,7 +27,9 @@ class OperationCoverageTests {
             case PURCHASE -> new Exposure("purchase", "post", BOOKING + "/purchase");
             case EXTEND -> new Exposure("extend", "post", BOOKING + "/extend");
             case RELEASE -> new Exposure("release", "post", BOOKING + "/release");
-            case CANCEL -> new Exposure("cancel", "post", BOOKING + "/cancel");
+            case AMEND -> new Exposure("amend", "post", BOOKING + "/amend");
+            case EXCHANGE_FOR_HOLD -> new Exposure("exchange-for-hold", "post", BOOKING + "/exchange-for-hold");
+            case CANCEL, CANCEL_SEATS -> new Exposure("cancel", "post", BOOKING + "/cancel");
             case EXCHANGE -> new Exposure("exchange", "post", BOOKING + "/exchange");
             case ERASE_DETAILS -> new Exposure("erase-details", "post", BOOKING + "/erase-details");
             case GET_BOOKING -> new Exposure("booking", "get", BOOKING);

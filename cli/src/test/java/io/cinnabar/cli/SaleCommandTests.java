@@ -41,7 +41,7 @@ class SaleCommandTests {
         try (CinnabarClient client = CinnabarClient.connect(ClientSettings.load(cluster.getClientFile()).toBuilder()
                 .requestTimeout(Duration.ofSeconds(60))
                 .build())) {
-            for (String train : List.of("10", "20", "30")) {
+            for (String train : List.of("10", "20", "30", "40")) {
                 client.submit(new Command.LoadDeparture(
                                 new DepartureDefinition(new DepartureId(train, DATE), stops, coaches, null, null)))
                         .join();
@@ -64,10 +64,27 @@ class SaleCommandTests {
                 .asString()
                 .contains("Europe/Athens");
         assertThat(succeed("trips alpha C --after 2096-02-02T00:00:00Z").out().lines())
-                .hasSize(3);
+                .hasSize(4);
         assertThat(succeed("trips alpha C --after 2097-02-02T00:00:00Z").out()).isEmpty();
         run("trips alpha D").assertExitCode(3);
         run("trips A C --before 2001-01-01T00:00:00Z").assertExitCode(2);
+    }
+
+    @Test
+    void bookingIsRefundedAmendedAndExchangedForAHold() {
+        String reference = succeed("buy 40@ --count 2").getText("/reference");
+        run("cancel %s --seats 1/1".formatted(reference)).assertExitCode(2);
+        succeed("cancel %s --seats 0:1/1".formatted(reference));
+        run("amend %s --count 2 --remove-lines 0".formatted(reference)).assertExitCode(2);
+        Invocation receipt = succeed("amend %s 40@ --to B 40@ --from B".formatted(reference));
+        assertThat(receipt.getText("/added_lines/1/from/code")).isEqualTo("B");
+        succeed("amend %s --remove-lines 1,2".formatted(reference));
+        succeed("exchange-for-hold %s %s --keep-lines"
+                .formatted(reference, succeed("hold 40@ --seats 1/4").getText("/reference")));
+
+        Invocation booking = succeed("booking " + reference);
+        assertThat(booking.getText("/lines/0/seats/0/seat")).isEqualTo("2");
+        assertThat(booking.getText("/lines/1/seats/0/seat")).isEqualTo("4");
     }
 
     @Test

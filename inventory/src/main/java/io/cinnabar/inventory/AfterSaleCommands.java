@@ -9,7 +9,7 @@ import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
 
-/** Cancel, exchange and erase. Each returns the cause of its rejection, or null if it took effect. */
+/** Cancel, exchange, amend and erase. Each returns the cause of its rejection, or null if it took effect. */
 final class AfterSaleCommands {
     private final Workspace workspace;
     private final Request request;
@@ -36,27 +36,59 @@ final class AfterSaleCommands {
     @Nullable
     Cause exchangeLines() {
         Cause cause = readBookingWithSelectedLines();
+        return cause != null
+                ? cause
+                : replaceLines(
+                        request.opcode == Opcode.REACCOMMODATE
+                                ? EventType.BOOKING_REACCOMMODATED
+                                : EventType.BOOKING_EXCHANGED);
+    }
+
+    @Nullable
+    Cause amendBooking() {
+        Cause cause = readBookingWithSelectedLines(request.flag ? BookingStatus.PURCHASED : null);
         if (cause != null) {
             return cause;
         }
+        // Storing the hold would hide that it has lost a departure, and so let it be purchased.
+        if (booking.isHeld() && booking.hasRetiredDeparture()) {
+            return Cause.DEPARTURE_NOT_FOUND;
+        }
+        if (request.lineCount > 0) {
+            return replaceLines(booking.isHeld() ? EventType.BOOKING_AMENDED : EventType.BOOKING_EXCHANGED);
+        }
+        int keptKeyMask = booking.getKeyMask(~getSelectedLineMask());
+        if (request.flag && !workspace.writer.hasCapacityForDetails(keptKeyMask, request.tailLength)) {
+            return Cause.STORAGE_FULL;
+        }
+        workspace.removeLines(getSelectedLineMask());
+        EventType heldType = keptKeyMask == 0 ? EventType.BOOKING_RELEASED : EventType.BOOKING_AMENDED;
+        writeBooking(booking.isHeld() ? heldType : EventType.BOOKING_CANCELLED);
+        return null;
+    }
+
+    /** Stores the draft, with the request's details if it has any. */
+    void writeBooking(EventType eventType) {
+        if (request.flag && booking.getLineMask() != 0) {
+            workspace.writer.writeWithDetails(eventType, request.tailOffset, request.tailLength);
+        } else {
+            workspace.writer.write(eventType);
+        }
+    }
+
+    private @Nullable Cause replaceLines(EventType eventType) {
         if (allocator.readDuplicate()) {
             return Cause.DUPLICATE_BOOKING;
         }
         int replacedLineMask = getSelectedLineMask();
-        boolean replacesDetails = request.flag;
         workspace.removeLines(replacedLineMask);
-        cause = allocator.addLines(replacesDetails ? request.tailLength : booking.getDetailsLength());
-        if (cause != null) {
-            for (int remaining = replacedLineMask; remaining != 0; remaining &= remaining - 1) {
-                workspace.departures.setOccupied(booking.getFirstLine(remaining), true);
-            }
-        } else if (replacesDetails) {
-            workspace.writer.writeWithDetails(EventType.BOOKING_EXCHANGED, request.tailOffset, request.tailLength);
-        } else {
-            workspace.writer.write(
-                    request.opcode == Opcode.REACCOMMODATE
-                            ? EventType.BOOKING_REACCOMMODATED
-                            : EventType.BOOKING_EXCHANGED);
+        Cause cause = allocator.addLines(request.flag ? request.tailLength : booking.getDetailsLength());
+        if (cause == null) {
+            writeBooking(eventType);
+            return null;
+        }
+        for (int remaining = replacedLineMask; remaining != 0; remaining &= remaining - 1) {
+            workspace.departures.setOccupied(booking.getFirstLine(remaining), true);
         }
         return cause;
     }
@@ -95,12 +127,20 @@ final class AfterSaleCommands {
         return true;
     }
 
-    private @Nullable Cause readBookingWithSelectedLines() {
-        Cause cause = workspace.readBookingForUpdate(BookingStatus.PURCHASED);
+    @Nullable
+    Cause readBookingWithSelectedLines() {
+        return readBookingWithSelectedLines(BookingStatus.PURCHASED);
+    }
+
+    private @Nullable Cause readBookingWithSelectedLines(@Nullable BookingStatus requiredStatus) {
+        Cause cause = workspace.readBookingForUpdate(requiredStatus);
         return cause == null && (request.lineMask & ~booking.getLineMask()) != 0 ? Cause.LINE_NOT_FOUND : cause;
     }
 
-    private int getSelectedLineMask() {
+    int getSelectedLineMask() {
+        if (request.keepsAllLines) {
+            return 0;
+        }
         return request.lineMask == 0 ? booking.getLineMask() : request.lineMask;
     }
 }

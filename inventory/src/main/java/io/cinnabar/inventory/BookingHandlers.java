@@ -6,6 +6,7 @@ import io.cinnabar.inventory.state.Rules;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class BookingHandlers {
     private BookingHandlers() {}
 
-    private abstract static class BookingHandler extends CommandHandler {
+    abstract static class BookingHandler extends CommandHandler {
         @Override
         void validate(Request request, RequestValidator validator) {
             validator.validateBooking();
@@ -189,11 +190,8 @@ final class BookingHandlers {
     static class Exchange extends BookingHandler {
         @Override
         void parse(Request request, ByteReader reader) {
-            request.readLineChange();
-            request.flag = reader.readBoolean();
-            if (request.flag) {
-                request.readDetails();
-            }
+            request.readLineChange(1, Limits.MAX_LINES_PER_BOOKING);
+            request.readOptionalDetails();
         }
 
         @Override

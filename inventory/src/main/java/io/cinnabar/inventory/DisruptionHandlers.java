@@ -34,7 +34,7 @@ final class DisruptionHandlers {
     static final class Reaccommodate extends BookingHandlers.Exchange {
         @Override
         void parse(Request request, ByteReader reader) {
-            request.readLineChange();
+            request.readLineChange(1, Limits.MAX_LINES_PER_BOOKING);
             request.flag = false;
         }
     }

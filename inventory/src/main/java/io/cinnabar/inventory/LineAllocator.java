@@ -40,13 +40,9 @@ final class LineAllocator {
     /** Returns null on success; otherwise the draft and all seats are as before. */
     @Nullable
     Cause addLines(int detailsLength) {
-        int keyMask = booking.getKeyMask() | request.getLineKeyMask();
-        if (exceedsLimits(keyMask)) {
-            return Cause.BOOKING_TOO_LARGE;
-        }
-        if (!workspace.writer.hasCapacityForShares(keyMask)
-                || !workspace.writer.hasCapacityForDetails(keyMask, detailsLength)) {
-            return Cause.STORAGE_FULL;
+        Cause limit = checkLimits(detailsLength);
+        if (limit != null) {
+            return limit;
         }
         for (int index = 0; index < request.lineCount; index++) {
             Cause cause = checkLine(request.lines[index]);
@@ -63,6 +59,19 @@ final class LineAllocator {
             request.lines[index].lineNumber = booking.addLine(request.lines[index].line);
         }
         return null;
+    }
+
+    /** Returns why the draft cannot take the request's lines, whichever their seats, or null. */
+    @Nullable
+    Cause checkLimits(int detailsLength) {
+        int keyMask = booking.getKeyMask() | request.getLineKeyMask();
+        if (exceedsLimits(keyMask)) {
+            return Cause.BOOKING_TOO_LARGE;
+        }
+        return workspace.writer.hasCapacityForShares(keyMask)
+                        && workspace.writer.hasCapacityForDetails(keyMask, detailsLength)
+                ? null
+                : Cause.STORAGE_FULL;
     }
 
     private boolean exceedsLimits(int keyMask) {

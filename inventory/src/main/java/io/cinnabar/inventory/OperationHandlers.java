@@ -28,6 +28,9 @@ final class OperationHandlers {
             case RELEASE -> new BookingHandlers.Release();
             case CANCEL -> new BookingHandlers.Cancel();
             case EXCHANGE -> new BookingHandlers.Exchange();
+            case CANCEL_SEATS -> new AmendmentHandlers.CancelSeats();
+            case AMEND -> new AmendmentHandlers.Amend();
+            case EXCHANGE_FOR_HOLD -> new AmendmentHandlers.ExchangeForHold();
             case ERASE_DETAILS -> new BookingHandlers.EraseDetails();
             case LOAD_DEPARTURE -> new DepartureHandlers.Load();
             case SET_SALES_OPEN -> new DepartureHandlers.SetSalesOpen();

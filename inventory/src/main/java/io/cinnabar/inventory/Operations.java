@@ -7,6 +7,8 @@ final class Operations {
     private final LineAllocator allocator = new LineAllocator(workspace);
     final SellCommands sell = new SellCommands(workspace, allocator);
     final AfterSaleCommands afterSale = new AfterSaleCommands(workspace, allocator);
+    final SeatCancellation seatCancellation = new SeatCancellation(workspace);
+    final HoldExchange holdExchange = new HoldExchange(workspace, allocator, sell, afterSale);
     final DepartureCommands operate = new DepartureCommands(workspace);
     final Queries queries = new Queries(workspace, encoder);
 }

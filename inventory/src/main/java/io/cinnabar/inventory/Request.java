@@ -15,6 +15,7 @@ import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.SeatAssignment;
@@ -69,6 +70,17 @@ final class Request {
 
     /** The line numbers to cancel or replace; 0 for all. */
     int lineMask;
+
+    /** Whether an amendment or an exchange for a hold removes no line, whatever {@link #lineMask} says. */
+    boolean keepsAllLines;
+
+    // The hold of an exchange for a hold. The mask has a bit for each key of its reference.
+    long holdIdHigh;
+    long holdIdLow;
+    int holdKeyMask;
+    int expectedHoldVersion;
+
+    List<LineSeat> cancelledSeats = List.of();
 
     final RequestedLine[] lines = new RequestedLine[Limits.MAX_LINES_PER_BOOKING];
     int lineCount;
@@ -172,6 +184,10 @@ final class Request {
                 opcode.getSinceVersion());
     }
 
+    int getReferenceKeyMask() {
+        return (1 << referenceKeyCount) - 1;
+    }
+
     long getPartMask(int keyIndex) {
         return Envelope.getPartMask(array, offset, keyIndex);
     }
@@ -238,14 +254,23 @@ final class Request {
             throw new MalformedMessageException("lineMask=%x has a line number above 31".formatted(mask));
         }
         lineMask = (int) mask;
+        keepsAllLines = false;
     }
 
     /** Reads the booking, the lines to replace and the new ones. */
-    void readLineChange() {
+    void readLineChange(int minLineCount, int maxLineCount) {
         readBookingUpdate();
         readLineMask();
         referenceKeyCount = readByte("referenceKeyCount", 1, keyCount);
-        readLines();
+        readLines(minLineCount, maxLineCount);
+    }
+
+    /** Sets {@link #flag} if details follow. */
+    void readOptionalDetails() {
+        flag = reader.readBoolean();
+        if (flag) {
+            readDetails();
+        }
     }
 
     void readDetails() {
@@ -258,7 +283,11 @@ final class Request {
     }
 
     void readLines() {
-        lineCount = readByte("lineCount", 1, Limits.MAX_LINES_PER_BOOKING);
+        readLines(1, Limits.MAX_LINES_PER_BOOKING);
+    }
+
+    private void readLines(int minLineCount, int maxLineCount) {
+        lineCount = readByte("lineCount", minLineCount, maxLineCount);
         for (int index = 0; index < lineCount; index++) {
             readLine(lines[index]);
         }

@@ -107,16 +107,19 @@ final class SellCommands {
     /** A hold is atomic, so one that has lost a departure, or whose train has left, is withdrawn or is cancelled, can only be released. */
     private @Nullable Cause readCompleteHold() {
         Cause cause = workspace.readBookingForUpdate(BookingStatus.HELD);
-        if (cause != null) {
-            return cause;
-        }
+        return cause == null ? checkHoldComplete() : cause;
+    }
+
+    /** Returns why the hold in the draft cannot be purchased, or null. */
+    @Nullable
+    Cause checkHoldComplete() {
         if (booking.hasRetiredDeparture()) {
             return Cause.DEPARTURE_NOT_FOUND;
         }
         for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
             Line line = booking.getFirstLine(remaining);
             DepartureHeader header = departures.getHeader(line.keyIndex);
-            cause = header.checkCancellation(line.fromStop, line.toStop);
+            Cause cause = header.checkCancellation(line.fromStop, line.toStop);
             if (cause != null) {
                 return cause;
             }

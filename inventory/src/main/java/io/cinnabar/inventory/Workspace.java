@@ -38,40 +38,57 @@ final class Workspace {
     /** Reads the live booking that the request refers to, or returns why it cannot. */
     @Nullable
     Cause readBooking() {
-        booking.reset(request.idHigh, request.idLow);
-        for (int keyIndex = 0; keyIndex < request.referenceKeyCount; keyIndex++) {
-            if (reader.readShare(keyIndex)) {
+        return readBooking(request.idHigh, request.idLow, request.getReferenceKeyMask());
+    }
+
+    private @Nullable Cause readBooking(long idHigh, long idLow, int keyMask) {
+        booking.reset(idHigh, idLow);
+        for (int remaining = keyMask; remaining != 0; remaining &= remaining - 1) {
+            if (reader.readShare(Integer.numberOfTrailingZeros(remaining))) {
                 if (booking.isHeld() && departures.getLogTime() >= booking.getExpiryTime()) {
                     return Cause.HOLD_EXPIRED;
                 }
                 return reader.readOtherShares() ? null : Cause.STALE_REFERENCE;
             }
         }
-        return findOutcome() == BookingHistory.Outcome.MOVED ? Cause.STALE_REFERENCE : Cause.BOOKING_NOT_FOUND;
+        return history.findOutcome(booking, keyMask) == BookingHistory.Outcome.MOVED
+                ? Cause.STALE_REFERENCE
+                : Cause.BOOKING_NOT_FOUND;
     }
 
     /** Returns what became of the draft's booking, which no departure of the request's reference or new booking has. */
     BookingHistory.Outcome findOutcome() {
-        return history.findOutcome(booking, request.referenceKeyCount);
+        return history.findOutcome(booking, request.getReferenceKeyMask());
     }
 
-    /** Reads the booking for a command that needs it in {@code requiredStatus}, or returns why it cannot change it. */
+    /** Reads the booking for a command that needs it in {@code requiredStatus}, or in either if that is null, or returns why it cannot change it. */
     @Nullable
-    Cause readBookingForUpdate(BookingStatus requiredStatus) {
+    Cause readBookingForUpdate(@Nullable BookingStatus requiredStatus) {
         Cause cause = readBooking();
+        return cause == null ? checkUpdate(request.expectedVersion, requiredStatus) : cause;
+    }
+
+    /** Reads the second booking of an exchange for a hold. */
+    @Nullable
+    Cause readOfferedHold() {
+        Cause cause = readBooking(request.holdIdHigh, request.holdIdLow, request.holdKeyMask);
         if (cause != null) {
-            return cause;
+            return cause == Cause.BOOKING_NOT_FOUND ? Cause.HOLD_NOT_FOUND : cause;
         }
+        return checkUpdate(request.expectedHoldVersion, BookingStatus.HELD);
+    }
+
+    private @Nullable Cause checkUpdate(int expectedVersion, @Nullable BookingStatus requiredStatus) {
         for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
             Line line = booking.getFirstLine(remaining);
             if ((line.getCoachMask() & ~Parts.toCoachMask(request.getPartMask(line.keyIndex))) != 0) {
                 return Cause.STALE_REFERENCE;
             }
         }
-        if (request.expectedVersion != Command.ANY_VERSION && request.expectedVersion != booking.getVersion()) {
+        if (expectedVersion != Command.ANY_VERSION && expectedVersion != booking.getVersion()) {
             return Cause.VERSION_MISMATCH;
         }
-        if (booking.isHeld() == (requiredStatus == BookingStatus.HELD)) {
+        if (requiredStatus == null || booking.isHeld() == (requiredStatus == BookingStatus.HELD)) {
             return null;
         }
         return booking.isHeld() ? Cause.NOT_PURCHASED : Cause.ALREADY_PURCHASED;

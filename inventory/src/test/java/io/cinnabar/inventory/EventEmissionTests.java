@@ -11,6 +11,7 @@ import io.cinnabar.protocol.events.EventBlockReader;
 import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingProjection;
 import io.cinnabar.protocol.inventory.BookingProjection.Share;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DefinitionKey;
 import io.cinnabar.protocol.inventory.DefinitionLookup;
@@ -70,10 +71,11 @@ class EventEmissionTests {
             String tokenName = random.nextInt(8) == 0 ? "" : "shop-" + random.nextInt(SELLER_COUNT);
             recorder.beginEntry(inventory.now);
             inventory.engine.setCallerName(tokenName.getBytes(US_ASCII));
-            Result<?> result = inventory.execute(traffic.createCommand(inventory.now));
+            Command<?> command = traffic.createCommand(inventory.now);
+            Result<?> result = inventory.execute(command);
             traffic.recordResult(result);
             traffic.recordResult(inventory.execute(traffic.createQuery()));
-            checkCommandEvents(takeEvents(), result, tokenName);
+            checkCommandEvents(takeEvents(), command, result, tokenName);
             if (step % 100 == 0) {
                 recorder.beginEntry(inventory.now);
                 inventory.engine.sweepAll(inventory.now);
@@ -125,7 +127,8 @@ class EventEmissionTests {
         return events;
     }
 
-    private void checkCommandEvents(List<InventoryEvent> events, Result<?> result, String tokenName) {
+    private void checkCommandEvents(
+            List<InventoryEvent> events, Command<?> command, Result<?> result, String tokenName) {
         List<BookingEvent> changes = events.stream()
                 .filter(event -> event.type().isAboutBooking() && !event.type().isPerDeparture())
                 .map(BookingEvent.class::cast)
@@ -137,8 +140,15 @@ class EventEmissionTests {
             assertThat(changes).isEmpty();
             return;
         }
-        assertThat(changes).hasSize(1);
-        BookingEvent change = changes.getFirst();
+        if (command instanceof Command.ExchangeForHold exchange) {
+            assertThat(changes)
+                    .map(BookingEvent::type)
+                    .containsExactly(EventType.BOOKING_RELEASED, EventType.BOOKING_EXCHANGED);
+            assertThat(changes.getFirst().id()).isEqualTo(exchange.hold().id());
+        } else {
+            assertThat(changes).hasSize(1);
+        }
+        BookingEvent change = changes.getLast();
         assertThat(change.tokenName()).isEqualTo(tokenName);
         assertThat(change.version()).isEqualTo(receipt.version());
         String seller = change.linesBefore().isEmpty()

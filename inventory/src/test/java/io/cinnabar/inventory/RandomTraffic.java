@@ -14,6 +14,7 @@ import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Receipt;
@@ -85,6 +86,9 @@ final class RandomTraffic {
         }
         if (createdCommandCount % 500 == 0) {
             return new Command.SetTimeZones(Map.of("S" + random.nextInt(3), random.nextBoolean() ? "" : "UTC"));
+        }
+        if (lastSale != null && random.nextInt(15) == 0) {
+            return createAmendment();
         }
         if (lastSale != null && random.nextInt(40) == 0) {
             return createDisruptionCommand(now);
@@ -172,6 +176,33 @@ final class RandomTraffic {
                 new Query.GetManifest(
                         chooseDeparture(), random.nextBoolean() ? null : createId(), 5, random.nextBoolean());
             default -> new Query.GetDeparture(chooseDeparture());
+        };
+    }
+
+    private Command<?> createAmendment() {
+        BookingReference reference = chooseReference();
+        Set<Integer> lineNumbers = random.nextBoolean() ? Set.of() : Set.of(random.nextInt(2));
+        byte[] details = random.nextBoolean() ? null : createDetails();
+        return switch (random.nextInt(reference.id().equals(lastSale.reference().id()) ? 3 : 4)) {
+            case 0 -> {
+                BookedLine line = lastSale.addedLines().getFirst();
+                String seatLabel = Integer.toString(
+                        line.seats().stream().mapToInt(Seat::seatIndex).max().orElse(0) + 1);
+                yield new Command.CancelSeats(
+                        lastSale.reference(),
+                        Command.ANY_VERSION,
+                        List.of(new LineSeat(line.lineNumber(), Integer.toString(random.nextInt(1, 4)), seatLabel)));
+            }
+            case 1 -> new Command.Amend(reference, Command.ANY_VERSION, Set.of(0), List.of(), details);
+            case 2 -> new Command.Amend(reference, Command.ANY_VERSION, lineNumbers, createLines(), details);
+            default ->
+                new Command.ExchangeForHold(
+                        reference,
+                        Command.ANY_VERSION,
+                        lineNumbers,
+                        lastSale.reference(),
+                        Command.ANY_VERSION,
+                        details);
         };
     }
 

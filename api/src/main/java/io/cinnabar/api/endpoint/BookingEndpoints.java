@@ -18,6 +18,7 @@ import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.wire.Role;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,69 @@ final class BookingEndpoints {
             @Nullable Integer expectedVersion, @Nullable Integer holdMillis) {}
 
     record CancelBody(
-            @Nullable Integer expectedVersion, @Nullable List<Integer> lineNumbers) {}
+            @Nullable Integer expectedVersion,
+            @Nullable List<Integer> lineNumbers,
+            @Nullable List<SeatBody> seats) {
+        Command.BookingUpdate toCommand(BookingReference reference) {
+            if (seats == null) {
+                return new Command.Cancel(
+                        reference, requireVersion(expectedVersion), Set.copyOf(getLineNumbers(lineNumbers)));
+            }
+            if (lineNumbers != null) {
+                throw new IllegalArgumentException("seats and line_numbers exclude each other");
+            }
+            return new Command.CancelSeats(
+                    reference,
+                    requireVersion(expectedVersion),
+                    seats.stream().map(SeatBody::toLineSeat).toList());
+        }
+    }
+
+    record SeatBody(Integer lineNumber, String coach, String seat) {
+        SeatBody {
+            requireField("line_number", lineNumber);
+            requireField("coach", coach);
+            requireField("seat", seat);
+        }
+
+        LineSeat toLineSeat() {
+            return new LineSeat(lineNumber, coach, seat);
+        }
+    }
+
+    record AmendBody(
+            @Nullable Integer expectedVersion,
+            @Nullable List<Integer> removeLineNumbers,
+            @Nullable List<NamedLineRequest> addLines,
+            byte @Nullable [] details) {}
+
+    record HoldExchangeBody(
+            @Nullable Integer expectedVersion,
+            List<Integer> removeLineNumbers,
+            String hold,
+            Integer expectedHoldVersion,
+            byte @Nullable [] details) {
+        HoldExchangeBody {
+            requireField("remove_line_numbers", removeLineNumbers);
+            requireField("hold", hold);
+            requireField("expected_hold_version", expectedHoldVersion);
+        }
+
+        @SuppressWarnings("NullAway") // javac drops the annotation of an array parameter from a compact constructor.
+        Command.BookingUpdate toCommand(BookingReference reference) {
+            if (expectedHoldVersion < 1) {
+                throw new IllegalArgumentException(
+                        "expected_hold_version=%d is below 1".formatted(expectedHoldVersion));
+            }
+            return new Command.ExchangeForHold(
+                    reference,
+                    requireVersion(expectedVersion),
+                    Set.copyOf(removeLineNumbers),
+                    BookingReference.parse(hold),
+                    expectedHoldVersion,
+                    details);
+        }
+    }
 
     record ExchangeBody(
             @Nullable Integer expectedVersion,
@@ -119,13 +182,13 @@ final class BookingEndpoints {
                         VersionBody.class,
                         (reference, body) -> new Command.Release(reference, requireVersion(body.expectedVersion()))),
                 createUpdateRoute(
-                        "cancel",
+                        "cancel", Role.SELL, CancelBody.class, (reference, body) -> body.toCommand(reference)),
+                createCommandRoute(BOOKING_PATH + "/amend", Role.SELL, BookingEndpoints::amendBooking),
+                createUpdateRoute(
+                        "exchange-for-hold",
                         Role.SELL,
-                        CancelBody.class,
-                        (reference, body) -> new Command.Cancel(
-                                reference,
-                                requireVersion(body.expectedVersion()),
-                                Set.copyOf(getLineNumbers(body.lineNumbers())))),
+                        HoldExchangeBody.class,
+                        (reference, body) -> body.toCommand(reference)),
                 createUpdateRoute(
                         "erase-details",
                         Role.ADMIN,
@@ -235,6 +298,19 @@ final class BookingEndpoints {
                 requireVersion(body.expectedVersion()),
                 getLineNumbers(body.lineNumbers()),
                 body.lines(),
+                body.details(),
+                requestId));
+    }
+
+    private static CompletableFuture<Response> amendBooking(NamedInventory inventory, Request request, UUID requestId) {
+        AmendBody body = request.parseBody(AmendBody.class);
+        List<NamedLineRequest> lines = requireNonNullElse(body.addLines(), List.of());
+        request.memory().reserve(estimateReceiptBytes(lines, 1));
+        return toResponse(inventory.amend(
+                parseReference(request),
+                requireVersion(body.expectedVersion()),
+                Set.copyOf(requireNonNullElse(body.removeLineNumbers(), List.of())),
+                lines,
                 body.details(),
                 requestId));
     }

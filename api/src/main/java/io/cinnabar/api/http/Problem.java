@@ -79,10 +79,11 @@ public record Problem(
 
     static int getStatus(Rejection.Cause cause) {
         return switch (cause) {
-            case DEPARTURE_NOT_FOUND, BOOKING_NOT_FOUND -> 404;
+            case DEPARTURE_NOT_FOUND, BOOKING_NOT_FOUND, HOLD_NOT_FOUND -> 404;
             case HOLD_EXPIRED, BOOKING_ENDED -> 410;
             case PRECONDITION_FAILED -> 412;
             case STOP_NOT_FOUND,
+                    SEAT_NOT_BOOKED,
                     PICKUP_NOT_ALLOWED,
                     DROP_OFF_NOT_ALLOWED,
                     CLASS_NOT_FOUND,

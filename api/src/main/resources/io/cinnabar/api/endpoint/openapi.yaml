@@ -100,7 +100,7 @@ paths:
       - {$ref: '#/components/parameters/Reference'}
     post:
       operationId: cancelBooking
-      summary: Cancel a purchased booking, or some of its lines
+      summary: Cancel a purchased booking, or some of its lines or seats
       security: [{token: [sell]}]
       parameters:
         - {$ref: '#/components/parameters/Key'}
@@ -122,6 +122,38 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/ExchangeRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Receipt'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/bookings/{reference}/amend:
+    parameters:
+      - {$ref: '#/components/parameters/Reference'}
+    post:
+      operationId: amendBooking
+      summary: Remove and add lines of a hold or a purchased booking atomically
+      description: A hold keeps its expiry time. The new lines have the defaults of a sale.
+      security: [{token: [sell]}]
+      parameters:
+        - {$ref: '#/components/parameters/Key'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AmendRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Receipt'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/bookings/{reference}/exchange-for-hold:
+    parameters:
+      - {$ref: '#/components/parameters/Reference'}
+    post:
+      operationId: exchangeForHold
+      summary: Replace lines of a purchased booking by those of a hold atomically
+      description: The hold ends. Its lines take the lowest unused line numbers, in their order, and are not in the receipt.
+      security: [{token: [sell]}]
+      parameters:
+        - {$ref: '#/components/parameters/Key'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/HoldExchangeRequest'}}}
       responses:
         '200': {$ref: '#/components/responses/Receipt'}
         default: {$ref: '#/components/responses/Problem'}
@@ -741,6 +773,40 @@ components:
       properties:
         expected_version: {$ref: '#/components/schemas/Version'}
         line_numbers: {$ref: '#/components/schemas/LineNumbers'}
+        seats:
+          description: Instead of `line_numbers`. The labels must equal those of the booking.
+          type: array
+          minItems: 1
+          maxItems: 512
+          items:
+            type: object
+            additionalProperties: false
+            required: [line_number, coach, seat]
+            properties:
+              line_number: {type: integer, minimum: 0, maximum: 31}
+              coach: {$ref: '#/components/schemas/Label'}
+              seat: {$ref: '#/components/schemas/Label'}
+    RemovedLineNumbers: {type: array, items: {type: integer, minimum: 0, maximum: 31}, description: May be empty.}
+    AmendRequest:
+      description: It needs lines to remove or to add. Only a purchased booking takes `details`; without them it keeps its own.
+      type: object
+      additionalProperties: false
+      required: [expected_version]
+      properties:
+        expected_version: {$ref: '#/components/schemas/Version'}
+        remove_line_numbers: {$ref: '#/components/schemas/RemovedLineNumbers'}
+        add_lines: {type: array, maxItems: 32, items: {$ref: '#/components/schemas/LineRequest'}}
+        details: {$ref: '#/components/schemas/Details'}
+    HoldExchangeRequest:
+      type: object
+      additionalProperties: false
+      required: [expected_version, remove_line_numbers, hold, expected_hold_version]
+      properties:
+        expected_version: {$ref: '#/components/schemas/Version'}
+        remove_line_numbers: {$ref: '#/components/schemas/RemovedLineNumbers'}
+        hold: {type: string, description: The hold's reference.}
+        expected_hold_version: {$ref: '#/components/schemas/Version'}
+        details: {$ref: '#/components/schemas/Details'}
     ExchangeRequest:
       description: Without `details`, the booking keeps its own. A line without `travel_class` or `seat_count` takes that of the replaced lines; if those differ, the answer is 400. With as many lines as it replaces, each that covers part of a route also keeps an omitted `from` or `to`.
       type: object
@@ -883,7 +949,7 @@ components:
         time: {$ref: '#/components/schemas/Time'}
         type:
           type: string
-          description: 'Later releases add types. Known: BOOKING_HELD, BOOKING_BOUGHT, BOOKING_PURCHASED, BOOKING_EXTENDED, BOOKING_RELEASED, BOOKING_CANCELLED, BOOKING_EXCHANGED, BOOKING_DETAILS_ERASED, BOOKING_EXPIRED, BOOKING_RETIRED, BOOKING_REMAPPED, BOOKING_RESEATED, BOOKING_REACCOMMODATED, DEPARTURE_CANCELLED, DEPARTURE_REINSTATED, DEPARTURE_CREATED, DEPARTURE_REPLACED, DEPARTURE_STATUS_CHANGED, DEPARTURE_DELAYED, DEPARTURE_SEATS_BLOCKED, DEPARTURE_SEATS_UNBLOCKED, DEPARTURE_RETIRED.'
+          description: 'Later releases add types. Known: BOOKING_HELD, BOOKING_BOUGHT, BOOKING_PURCHASED, BOOKING_EXTENDED, BOOKING_RELEASED, BOOKING_CANCELLED, BOOKING_EXCHANGED, BOOKING_AMENDED, BOOKING_DETAILS_ERASED, BOOKING_EXPIRED, BOOKING_RETIRED, BOOKING_REMAPPED, BOOKING_RESEATED, BOOKING_REACCOMMODATED, DEPARTURE_CANCELLED, DEPARTURE_REINSTATED, DEPARTURE_CREATED, DEPARTURE_REPLACED, DEPARTURE_STATUS_CHANGED, DEPARTURE_DELAYED, DEPARTURE_SEATS_BLOCKED, DEPARTURE_SEATS_UNBLOCKED, DEPARTURE_RETIRED.'
         token_name: {type: string, description: 'Absent without TLS, and if time caused the event.'}
         booking: {$ref: '#/components/schemas/BookingChange'}
         departure: {$ref: '#/components/schemas/DepartureChange'}
@@ -1381,6 +1447,8 @@ components:
           description: "404: the departure is not loaded, or is retired"
         - const: urn:cinnabar:problem:booking-not-found
           description: "404: the booking does not exist"
+        - const: urn:cinnabar:problem:hold-not-found
+          description: "404: the hold whose lines the booking should get does not exist"
         - const: urn:cinnabar:problem:method-not-allowed
           description: "405: the path has no operation with this method"
         - const: urn:cinnabar:problem:request-in-progress
@@ -1453,6 +1521,8 @@ components:
           description: "422: the departure has no such class"
         - const: urn:cinnabar:problem:seat-not-found
           description: "422: the departure has no such seat"
+        - const: urn:cinnabar:problem:seat-not-booked
+          description: "422: the line does not have a seat with these labels"
         - const: urn:cinnabar:problem:line-not-found
           description: "422: the booking has no such line"
         - const: urn:cinnabar:problem:booking-too-large

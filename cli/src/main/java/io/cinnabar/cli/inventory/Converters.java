@@ -5,6 +5,7 @@ import io.cinnabar.client.named.NamedSeat;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.LineSeat;
 import java.time.LocalDate;
 import java.util.function.Supplier;
 import picocli.CommandLine.ITypeConverter;
@@ -57,6 +58,19 @@ final class Converters {
         @Override
         public NamedSeat convert(String text) {
             return parse(() -> NamedSeat.parse(text));
+        }
+    }
+
+    static final class ToLineSeat implements ITypeConverter<LineSeat> {
+        @Override
+        public LineSeat convert(String text) {
+            if (!text.matches("[0-9]{1,2}:.+")) {
+                throw new TypeConversionException(
+                        "'%s' is not of the form LINE:COACH/SEAT, such as 0:2/14".formatted(text));
+            }
+            String[] parts = text.split(":", 2);
+            NamedSeat seat = new ToSeat().convert(parts[1]);
+            return parse(() -> new LineSeat(Integer.parseInt(parts[0]), seat.coach(), seat.seat()));
         }
     }
 

@@ -61,6 +61,14 @@ final class LineOptions {
     /** {@code departures} are the values of the command's last positional parameter. It must have arity 1, so that picocli reports each as a match of its own. */
     List<NamedLineRequest> createLines(List<DepartureId> departures) {
         List<Map<String, String>> flagsByLine = groupFlags();
+        if (departures.isEmpty()) {
+            if (!flagsByLine.getFirst().isEmpty()) {
+                throw new ParameterException(
+                        commandSpec.commandLine(),
+                        "%s needs a TRAIN@DATE".formatted(flagsByLine.getFirst().keySet()));
+            }
+            return List.of();
+        }
         if (flagsByLine.size() != departures.size()) {
             throw new IllegalStateException(
                     "flags of lineCount=%d for departures=%s".formatted(flagsByLine.size(), departures));

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -58,12 +59,7 @@ final class CommandExecutor {
 
     CompletableFuture<NamedResult<NamedReceipt>> updateBooking(
             Command.BookingUpdate original, @Nullable UUID requestId) {
-        Command.BookingUpdate update = original instanceof Command.Purchase purchase
-                ? new Command.Purchase(
-                        purchase.reference(),
-                        purchase.expectedVersion(),
-                        purchase.details().clone())
-                : original;
+        Command.BookingUpdate update = (Command.BookingUpdate) CommandDetails.replaceDetails(original, byte[]::clone);
         PendingRequest<DescribedReceipt> request =
                 beginBookingRequest(update.getBookingId(), Fingerprints.computeForCommand(update), requestId);
         return finishBookingRequest(request, executeUpdate(update, request), update.reference(), List.of());
@@ -79,6 +75,20 @@ final class CommandExecutor {
                         exchange,
                         exchange.lines().stream().map(CompletedLine::new).toList());
         return finishBookingRequest(request, outcome, exchange.removal().reference(), exchange.lines());
+    }
+
+    CompletableFuture<NamedResult<NamedReceipt>> amendBooking(
+            BookingReference reference,
+            List<NamedLineRequest> lines,
+            Function<List<LineRequest>, Command.Amend> commandFactory,
+            long fingerprint,
+            @Nullable UUID requestId) {
+        PendingRequest<DescribedReceipt> request = beginBookingRequest(reference.id(), fingerprint, requestId);
+        CompletableFuture<NamedResult<DescribedReceipt>> attempts = lineExecutor.executeLines(
+                request,
+                lines.stream().map(CompletedLine::new).toList(),
+                resolved -> executeUpdate(commandFactory.apply(resolved), request));
+        return finishBookingRequest(request, attempts, reference, lines);
     }
 
     CompletableFuture<NamedResult<Change>> operateDeparture(
@@ -154,7 +164,11 @@ final class CommandExecutor {
 
     private static CompletableFuture<NamedResult<DescribedReceipt>> executeUpdate(
             Command.BookingUpdate update, PendingRequest<DescribedReceipt> request) {
-        return BookingFinder.followReference(update.reference(), hop -> request.execute(update.withReference(hop)));
+        // An exchange for a hold has two references, and each hop replaces one.
+        AtomicReference<Command.BookingUpdate> current = new AtomicReference<>(update);
+        return BookingFinder.followReference(
+                update.reference(),
+                hop -> request.execute(current.updateAndGet(previous -> previous.withReference(hop))));
     }
 
     private static CompletableFuture<NamedResult<NamedReceipt>> finishBookingRequest(

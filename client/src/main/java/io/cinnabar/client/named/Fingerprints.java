@@ -3,11 +3,14 @@ package io.cinnabar.client.named;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Precondition;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,19 @@ final class Fingerprints {
         int checksum = computeChecksum(details == null ? writer : writer.writeSizedBytes(details));
         return addExtension(
                 checksum, writer.writeList(exchange.lineOrder(), (lineNumber, target) -> target.writeInt(lineNumber)));
+    }
+
+    static long computeForAmendment(
+            BookingReference reference,
+            int expectedVersion,
+            Set<Integer> lineNumbers,
+            List<NamedLineRequest> lines,
+            byte @Nullable [] details) {
+        ByteWriter writer = encodeSale(Opcode.AMEND, reference.id(), lines)
+                .writeString(reference.toString())
+                .writeInt(expectedVersion)
+                .writeList(new TreeSet<>(lineNumbers), (lineNumber, target) -> target.writeInt(lineNumber));
+        return computeFingerprint(details == null ? writer : writer.writeSizedBytes(details));
     }
 
     static long computeForBlock(

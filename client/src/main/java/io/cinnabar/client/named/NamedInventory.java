@@ -157,10 +157,41 @@ public final class NamedInventory {
                 requestId);
     }
 
-    /** Executes a purchase, extension, release, cancellation or erasure, none of which contains a name. */
+    /**
+     * See {@link Command.Amend}. {@code expectedVersion} must not be {@link Command#ANY_VERSION}. The new lines have the defaults
+     * of a sale, and take nothing from the removed ones.
+     */
+    @SuppressWarnings("NullAway") // javac drops the annotation of an array parameter from a compact constructor.
+    public CompletableFuture<NamedResult<NamedReceipt>> amend(
+            BookingReference reference,
+            int expectedVersion,
+            Set<Integer> removedLineNumbers,
+            List<NamedLineRequest> lines,
+            byte @Nullable [] details,
+            @Nullable UUID requestId) {
+        if (expectedVersion == Command.ANY_VERSION) {
+            throw new IllegalArgumentException("an amendment requires expectedVersion of at least 1");
+        }
+        Set<Integer> lineNumbers = Set.copyOf(removedLineNumbers);
+        byte[] detailsCopy = details == null ? null : details.clone();
+        if (lines.isEmpty()) {
+            return update(
+                    new Command.Amend(reference, expectedVersion, lineNumbers, List.of(), detailsCopy), requestId);
+        }
+        checkCount("line count", lines.size(), Limits.MAX_LINES_PER_BOOKING);
+        List<NamedLineRequest> linesCopy = List.copyOf(lines);
+        return commands.amendBooking(
+                reference,
+                linesCopy,
+                resolved -> new Command.Amend(reference, expectedVersion, lineNumbers, resolved, detailsCopy),
+                Fingerprints.computeForAmendment(reference, expectedVersion, lineNumbers, linesCopy, detailsCopy),
+                requestId);
+    }
+
+    /** Executes a command without lines: a purchase, extension, release, cancellation, exchange for a hold, or erasure. */
     public CompletableFuture<NamedResult<NamedReceipt>> update(Command.BookingUpdate update, @Nullable UUID requestId) {
         if (!update.lines().isEmpty()) {
-            throw new IllegalArgumentException("update has lines; use exchange()");
+            throw new IllegalArgumentException("update has lines; use exchange() or amend()");
         }
         return commands.updateBooking(update, requestId);
     }

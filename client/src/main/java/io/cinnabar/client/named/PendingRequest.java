@@ -33,8 +33,9 @@ final class PendingRequest<T> {
     }
 
     CompletableFuture<NamedResult<T>> execute(Command<?> command) {
-        Command<?> withoutDetails = request.isLongLived() ? removeDetails(command) : null;
-        if (withoutDetails == null) {
+        Command<?> withoutDetails =
+                request.isLongLived() ? CommandDetails.replaceDetails(command, unused -> new byte[0]) : command;
+        if (withoutDetails.equals(command)) {
             return submit(request.createExecution(command));
         }
         // A retry must not write details to the log again, since they may have been erased.
@@ -119,23 +120,5 @@ final class PendingRequest<T> {
         return outcome.result().isAccepted()
                 || !outcome.message().isEmpty()
                 || !outcome.result().getRejection().cause().isResolvedByCaller();
-    }
-
-    /** Returns null if {@code command} has no details. */
-    private static @Nullable Command<?> removeDetails(Command<?> command) {
-        byte[] empty = {};
-        if (command instanceof Command.Buy buy && buy.details().length > 0) {
-            return new Command.Buy(buy.id(), buy.lines(), empty);
-        }
-        if (command instanceof Command.Purchase purchase && purchase.details().length > 0) {
-            return new Command.Purchase(purchase.reference(), purchase.expectedVersion(), empty);
-        }
-        if (command instanceof Command.Exchange exchange
-                && exchange.details() != null
-                && exchange.details().length > 0) {
-            return new Command.Exchange(
-                    exchange.reference(), exchange.expectedVersion(), exchange.lineNumbers(), exchange.lines(), empty);
-        }
-        return null;
     }
 }

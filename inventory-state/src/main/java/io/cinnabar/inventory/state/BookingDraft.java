@@ -160,12 +160,17 @@ public final class BookingDraft {
     /** Copies {@code line} to the lowest unused line number, and returns that number. */
     public int addLine(Line line) {
         int lineNumber = Integer.numberOfTrailingZeros(~lineMask);
+        addLine(lineNumber, line);
+        return lineNumber;
+    }
+
+    /** Copies {@code line} to an unused line number. */
+    public void addLine(int lineNumber, Line line) {
         if ((removedLineMask & 1 << lineNumber) != 0) {
             replacedLines[lineNumber].copyFrom(lines[lineNumber]);
         }
         addedLineMask |= 1 << lineNumber;
         setLine(lineNumber, line);
-        return lineNumber;
     }
 
     public void setLine(int lineNumber, Line line) {
@@ -240,8 +245,13 @@ public final class BookingDraft {
 
     /** Returns a bit per key index that has a line. */
     public int getKeyMask() {
+        return getKeyMask(lineMask);
+    }
+
+    /** Is {@link #getKeyMask()} for only the lines whose number is in {@code selectedLineMask}. */
+    public int getKeyMask(int selectedLineMask) {
         int keyMask = 0;
-        for (int remaining = lineMask; remaining != 0; remaining &= remaining - 1) {
+        for (int remaining = lineMask & selectedLineMask; remaining != 0; remaining &= remaining - 1) {
             keyMask |= 1 << getFirstLine(remaining).keyIndex;
         }
         return keyMask;

@@ -30,16 +30,16 @@ public final class BookingHistory {
         this.departures = departures;
     }
 
-    /** Searches the first {@code keyCount} declared departures for the draft's id. */
-    public Outcome findOutcome(BookingDraft booking, int keyCount) {
+    /** Searches the declared departures in {@code keyMask} for the draft's id. */
+    public Outcome findOutcome(BookingDraft booking, int keyMask) {
         if (!departures.getRules().hasBookingHistory()) {
             return Outcome.UNKNOWN;
         }
         int maxOtherKeyCount = UsedIds.NOT_FOUND;
         boolean hasEvicted = false;
         booking.version = 0;
-        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-            StoredDeparture departure = departures.get(keyIndex);
+        for (int remaining = keyMask; remaining != 0; remaining &= remaining - 1) {
+            StoredDeparture departure = departures.get(Integer.numberOfTrailingZeros(remaining));
             if (departure.root == Image.NULL) {
                 continue;
             }
@@ -59,13 +59,13 @@ public final class BookingHistory {
                 booking.copyReference(scratch);
             }
         }
-        if (booking.version != 0 && !isReferenceDeclared(booking, keyCount)) {
+        if (booking.version != 0 && !isReferenceDeclared(booking, keyMask)) {
             return Outcome.MOVED;
         }
         if (booking.version == 0 && maxOtherKeyCount == UsedIds.NOT_FOUND) {
             return Outcome.UNKNOWN;
         }
-        return !hasEvicted && (booking.version != 0 || maxOtherKeyCount < keyCount)
+        return !hasEvicted && (booking.version != 0 || maxOtherKeyCount < Integer.bitCount(keyMask))
                 ? Outcome.ENDED
                 : Outcome.PARTLY_KNOWN;
     }
@@ -124,7 +124,19 @@ public final class BookingHistory {
                     || departure.forwards.find(booking) != ForwardTable.NOT_FOUND) {
                 // A departure that the booking returns to must not keep its older forward.
                 departure.forwards.write(booking, true);
+            } else if (booking.isHeld()
+                    && departure.usedIds.findOtherKeyCount(booking.idHigh, booking.idLow) == UsedIds.NOT_FOUND) {
+                recordAddedDeparture(departure.usedIds, booking);
             }
+        }
+    }
+
+    /** A departure that a hold gains needs its id, as those with which it was created. */
+    private void recordAddedDeparture(UsedIds usedIds, BookingDraft hold) {
+        if (isTimed(hold)) {
+            recordTimedId(usedIds, hold, false, hold.referenceKeyCount - 1);
+        } else {
+            usedIds.add(hold.idHigh, hold.idLow, hold.referenceKeyCount - 1);
         }
     }
 
@@ -163,10 +175,10 @@ public final class BookingHistory {
         return true;
     }
 
-    private boolean isReferenceDeclared(BookingDraft booking, int keyCount) {
+    private boolean isReferenceDeclared(BookingDraft booking, int keyMask) {
         for (int index = 0; index < booking.referenceKeyCount; index++) {
             int keyIndex = departures.findKeyIndex(booking.referenceSegmentKeys[index]);
-            if (keyIndex < 0 || keyIndex >= keyCount) {
+            if (keyIndex < 0 || (keyMask & 1 << keyIndex) == 0) {
                 return false;
             }
         }

@@ -1,6 +1,9 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Seat;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** A reusable line of a booking: seats on one declared departure, for the legs from one stop to another. */
 public final class Line {
@@ -24,6 +27,12 @@ public final class Line {
         return seat % Limits.MAX_SEATS_PER_COACH;
     }
 
+    public List<Seat> listSeats() {
+        return IntStream.range(0, seatCount)
+                .mapToObj(index -> new Seat(getCoachIndex(seats[index]), getSeatIndex(seats[index])))
+                .toList();
+    }
+
     public int getCoachMask() {
         int coachMask = 0;
         for (int index = 0; index < seatCount; index++) {
@@ -32,7 +41,7 @@ public final class Line {
         return coachMask;
     }
 
-    void copyFrom(Line source) {
+    public void copyFrom(Line source) {
         keyIndex = source.keyIndex;
         fromStop = source.fromStop;
         toStop = source.toStop;

@@ -5,6 +5,10 @@ import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Coach;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.LineSeat;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Sale;
 import io.cinnabar.protocol.inventory.Seat;
 import java.util.ArrayList;
@@ -13,12 +17,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** A booking of the naive model. All its departures share one instance. */
 final class ModelBooking {
     record Line(ModelDeparture departure, int fromStop, int toStop, List<Seat> seats) {
         int getCoachMask() {
             return seats.stream().mapToInt(seat -> 1 << seat.coachIndex()).reduce(0, (left, right) -> left | right);
+        }
+
+        LineRequest toRequest() {
+            return new LineRequest.NamedSeats(departure.definition.id(), fromStop, toStop, seats);
+        }
+
+        LineSeat describeSeat(int lineNumber, Seat seat) {
+            Coach coach = departure.definition.coaches().get(seat.coachIndex());
+            return new LineSeat(lineNumber, coach.label(), coach.seatLabels().get(seat.seatIndex()));
         }
 
         BookedLine toBookedLine(int lineNumber, int definitionHash) {
@@ -53,6 +67,37 @@ final class ModelBooking {
         status = BookingStatus.PURCHASED;
         expiryTime = 0;
         details = newDetails;
+    }
+
+    int addLine(Line line) {
+        int lineNumber = IntStream.range(0, 32)
+                .filter(number -> !lines.containsKey(number))
+                .findFirst()
+                .orElseThrow();
+        lines.put(lineNumber, line);
+        return lineNumber;
+    }
+
+    List<LineSeat> listSeats() {
+        List<LineSeat> seats = new ArrayList<>();
+        lines.forEach(
+                (lineNumber, line) -> line.seats().forEach(seat -> seats.add(line.describeSeat(lineNumber, seat))));
+        return seats;
+    }
+
+    void cancelSeats(List<LineSeat> cancelled) {
+        RejectedException.rejectIf(
+                cancelled.stream().anyMatch(seat -> !lines.containsKey(seat.lineNumber())), Cause.LINE_NOT_FOUND);
+        List<LineSeat> remaining = listSeats();
+        cancelled.forEach(seat -> RejectedException.rejectIf(!remaining.remove(seat), Cause.SEAT_NOT_BOOKED));
+        lines.replaceAll((lineNumber, line) -> new Line(
+                line.departure(),
+                line.fromStop(),
+                line.toStop(),
+                line.seats().stream()
+                        .filter(seat -> remaining.contains(line.describeSeat(lineNumber, seat)))
+                        .toList()));
+        lines.values().removeIf(line -> line.seats().isEmpty());
     }
 
     boolean isLive(long now) {

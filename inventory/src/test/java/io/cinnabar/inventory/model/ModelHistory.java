@@ -46,6 +46,13 @@ final class ModelHistory {
         }
     }
 
+    void recordHoldChange(ModelBooking hold) {
+        hold.coachMasks
+                .keySet()
+                .forEach(segmentKey ->
+                        departureCounts.putIfAbsent(new Key(segmentKey, hold.id), hold.coachMasks.size()));
+    }
+
     void recordRetirement(long segmentKey, ModelBooking booking) {
         if (booking.status == BookingStatus.PURCHASED) {
             retiredDepartureCounts.merge(new Key(segmentKey, booking.id), booking.coachMasks.size(), Math::max);

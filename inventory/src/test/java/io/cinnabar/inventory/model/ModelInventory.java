@@ -40,7 +40,6 @@ import io.cinnabar.protocol.inventory.TripState;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -54,7 +53,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -267,25 +265,18 @@ final class ModelInventory {
     private Receipt createBooking(Command.BookingCommand command, Consumer<ModelBooking> initializer) {
         ModelBooking booking = new ModelBooking(command.getBookingId());
         initializer.accept(booking);
-        checkDuplicates(booking, command);
+        checkDuplicates(booking, command.lines(), false);
         history.checkUnused(booking.id, collectDeclaredMasks(command).keySet(), now);
         return completeCommand(booking, replaceLines(booking, Command.ALL_LINES, command));
     }
 
     private Receipt updateBooking(Command.BookingUpdate update) {
         Map<Long, Integer> declaredMasks = collectDeclaredMasks(update);
-        Set<Long> declaredKeys = declaredMasks.keySet();
-        ModelBooking booking = getBooking(update.reference(), declaredKeys);
-        booking.computeCoachMasks()
-                .forEach((key, mask) ->
-                        rejectIf((mask & ~declaredMasks.get(key)) != 0, Cause.STALE_REFERENCE, booking, declaredKeys));
-        int expectedVersion = update.expectedVersion();
-        rejectIf(
-                expectedVersion != 0 && expectedVersion != booking.version,
-                Cause.VERSION_MISMATCH,
-                booking,
-                declaredKeys);
-        boolean needsHold = update instanceof Command.Purchase
+        ModelBooking booking = getBookingForUpdate(update.reference(), update.expectedVersion(), declaredMasks);
+        boolean needsHold = (update instanceof Command.Amend amend
+                        && amend.details() == null
+                        && booking.status == BookingStatus.HELD)
+                || update instanceof Command.Purchase
                 || update instanceof Command.Extend
                 || update instanceof Command.Release;
         rejectIf(needsHold && booking.status != BookingStatus.HELD, Cause.ALREADY_PURCHASED);
@@ -319,6 +310,14 @@ final class ModelInventory {
             }
             case Command.Reaccommodate move -> addedLines = exchangeLines(booking, move.lineNumbers(), move);
             case Command.EraseDetails _ -> booking.details = new byte[0];
+            case Command.CancelSeats cancel -> booking.cancelSeats(cancel.seats());
+            case Command.Amend amend -> {
+                selectLines(booking, amend.lineNumbers());
+                rejectIf(needsHold && hasRetiredDeparture, Cause.DEPARTURE_NOT_FOUND);
+                addedLines = exchangeLines(booking, amend.lineNumbers(), amend);
+                booking.details = Objects.requireNonNullElse(amend.details(), booking.details);
+            }
+            case Command.ExchangeForHold exchange -> exchangeForHold(booking, exchange, declaredMasks);
         }
         if (booking.lines.isEmpty()) {
             linkDepartures(booking);
@@ -328,13 +327,58 @@ final class ModelInventory {
         }
         Receipt receipt = completeCommand(booking, addedLines);
         history.recordMove(oldKeys, receipt);
+        if (booking.status == BookingStatus.HELD) {
+            history.recordHoldChange(booking);
+        }
         return receipt;
+    }
+
+    private ModelBooking getBookingForUpdate(
+            BookingReference reference, int expectedVersion, Map<Long, Integer> declaredMasks) {
+        Set<Long> declaredKeys = declaredMasks.keySet();
+        ModelBooking booking = getBooking(reference, declaredKeys);
+        booking.computeCoachMasks()
+                .forEach((key, mask) ->
+                        rejectIf((mask & ~declaredMasks.get(key)) != 0, Cause.STALE_REFERENCE, booking, declaredKeys));
+        rejectIf(
+                expectedVersion != 0 && expectedVersion != booking.version,
+                Cause.VERSION_MISMATCH,
+                booking,
+                declaredKeys);
+        return booking;
+    }
+
+    private void exchangeForHold(
+            ModelBooking booking, Command.ExchangeForHold exchange, Map<Long, Integer> declaredMasks) {
+        Set<Integer> removedLines = selectLines(booking, exchange.lineNumbers());
+        if (findBooking(exchange.hold()) == null) {
+            history.checkNotMoved(exchange.hold());
+            rejectIf(true, Cause.HOLD_NOT_FOUND);
+        }
+        ModelBooking hold = getBookingForUpdate(exchange.hold(), exchange.expectedHoldVersion(), declaredMasks);
+        rejectIf(hold.status != BookingStatus.HELD, Cause.ALREADY_PURCHASED);
+        rejectIf(hold.computeCoachMasks().size() < hold.coachMasks.size(), Cause.DEPARTURE_NOT_FOUND);
+        List<Line> lines = List.copyOf(hold.lines.values());
+        lines.forEach(line -> line.departure().checkRunning(line.fromStop(), line.toStop(), now));
+        List<LineRequest> requests = lines.stream().map(Line::toRequest).toList();
+        checkDuplicates(booking, requests, true);
+        checkSize(booking, removedLines, requests);
+        hold.lines.clear();
+        linkDepartures(hold);
+        booking.lines.keySet().removeAll(removedLines);
+        lines.forEach(booking::addLine);
+        booking.details = Objects.requireNonNullElse(exchange.details(), booking.details);
     }
 
     private static Map<Long, Integer> collectDeclaredMasks(Command.BookingCommand command) {
         Map<Long, Integer> masks = new LinkedHashMap<>();
         if (command instanceof Command.BookingUpdate update) {
             update.reference().keys().forEach(key -> masks.put(key.segmentKey(), key.coachMask()));
+        }
+        if (command instanceof Command.ExchangeForHold exchange) {
+            exchange.hold()
+                    .keys()
+                    .forEach(key -> masks.merge(key.segmentKey(), key.coachMask(), (left, right) -> left | right));
         }
         for (LineRequest line : command.lines()) {
             int mask = line instanceof LineRequest.NamedSeats named
@@ -366,14 +410,12 @@ final class ModelInventory {
         return booking;
     }
 
-    private void checkDuplicates(ModelBooking booking, Command.BookingCommand command) {
-        for (LineRequest line : command.lines()) {
+    private void checkDuplicates(ModelBooking booking, List<LineRequest> lines, boolean isUpdate) {
+        for (LineRequest line : lines) {
             ModelBooking other = findDeparture(line.departure())
                     .map(departure -> departure.bookings.get(booking.id))
                     .orElse(booking);
-            rejectIf(
-                    other != booking && !other.isLive(now) && !(command instanceof Command.BookingUpdate),
-                    Cause.BOOKING_ENDED);
+            rejectIf(other != booking && !other.isLive(now) && !isUpdate, Cause.BOOKING_ENDED);
             rejectIf(
                     other != booking,
                     Cause.DUPLICATE_BOOKING,
@@ -400,14 +442,16 @@ final class ModelInventory {
         });
         int lineCount = booking.lines.size() - removedLines.size() + requests.size();
         rejectIf(
-                lineCount > 32 || seatCounts.size() > 8 || Collections.max(seatCounts.values()) > 64,
+                lineCount > 32
+                        || seatCounts.size() > 8
+                        || seatCounts.values().stream().anyMatch(count -> count > 64),
                 Cause.BOOKING_TOO_LARGE);
     }
 
     private List<BookedLine> exchangeLines(
             ModelBooking booking, Set<Integer> lineNumbers, Command.BookingUpdate command) {
         Set<Integer> removedLines = selectLines(booking, lineNumbers);
-        checkDuplicates(booking, command);
+        checkDuplicates(booking, command.lines(), true);
         checkSize(booking, removedLines, command.lines());
         return replaceLines(booking, removedLines, command);
     }
@@ -425,11 +469,7 @@ final class ModelInventory {
                         request.fromStop(),
                         request.toStop(),
                         departure.chooseSeats(request, command instanceof Command.Reaccommodate, now));
-                int lineNumber = IntStream.range(0, 32)
-                        .filter(number -> !booking.lines.containsKey(number))
-                        .findFirst()
-                        .orElseThrow();
-                booking.lines.put(lineNumber, line);
+                int lineNumber = booking.addLine(line);
                 departure.bookings.put(booking.id, booking);
                 addedLines.add(line.toBookedLine(lineNumber, request.definitionHash()));
             }

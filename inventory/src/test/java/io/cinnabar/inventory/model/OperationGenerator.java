@@ -3,6 +3,7 @@ package io.cinnabar.inventory.model;
 import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
@@ -15,6 +16,7 @@ import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Seat;
@@ -107,7 +109,26 @@ final class OperationGenerator {
         Optional<ModelBooking> booking = chooseBooking();
         BookingReference reference = createReference(booking);
         int version = isChosen(50) ? 0 : booking.map(value -> value.version).orElse(1) + (isChosen(10) ? 1 : 0);
-        return switch (random.nextInt(15)) {
+        return switch (random.nextInt(20)) {
+            case 15 ->
+                new Command.CancelSeats(
+                        reference,
+                        version,
+                        createList(
+                                1 + random.nextInt(2),
+                                () -> booking.filter(found -> found.isLive(now) && isChosen(95))
+                                        .map(found -> chooseOne(found.listSeats()))
+                                        .orElse(new LineSeat(random.nextInt(2), "C0", "1"))));
+            case 16 ->
+                new Command.Amend(
+                        reference,
+                        version,
+                        createLineNumbers(),
+                        isChosen(50) ? List.of() : createLines(),
+                        isChosen(80) ? null : createDetails());
+            case 17 ->
+                new Command.Amend(reference, version, Set.of(), createLines(), isChosen(80) ? null : createDetails());
+            case 18, 19 -> createHoldExchange(reference, version);
             case 14 -> new Command.Reaccommodate(reference, version, createLineNumbers(), createLines());
             case 0, 1, 2 -> new Command.Hold(createBookingId(), createLines(), createHoldMillis());
             case 3, 4 -> new Command.Buy(createBookingId(), createLines(), createDetails());
@@ -162,6 +183,22 @@ final class OperationGenerator {
                         : new Query.GetTaggedDeparture(chooseOne(departures));
             default -> new Query.GetBooking(createReference(chooseBooking()));
         };
+    }
+
+    private Command<?> createHoldExchange(BookingReference reference, int version) {
+        Optional<ModelBooking> hold = chooseBooking()
+                .filter(found -> found.status == BookingStatus.HELD)
+                .or(this::chooseBooking);
+        BookingReference holdReference = createReference(hold);
+        return holdReference.id().equals(reference.id())
+                ? new Command.Hold(createBookingId(), createLines(), createHoldMillis())
+                : new Command.ExchangeForHold(
+                        reference,
+                        version,
+                        isChosen(30) ? Set.of() : createLineNumbers(),
+                        holdReference,
+                        isChosen(80) ? 0 : 1,
+                        isChosen(50) ? null : createDetails());
     }
 
     private Precondition.Tags createTags(DepartureId departure, int percent) {

@@ -294,10 +294,7 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public void writeFields(ByteWriter writer, DeclaredKeys keys) {
             RequestCodec.writeLineChange(writer, this, lineNumbers, keys);
-            writer.writeBoolean(details != null);
-            if (details != null) {
-                writer.writeBytes(details);
-            }
+            RequestCodec.writeOptionalDetails(writer, details);
         }
 
         @Override
@@ -333,6 +330,139 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         @Override
         public Reaccommodate withReference(BookingReference newReference) {
             return new Reaccommodate(newReference, expectedVersion, lineNumbers, lines);
+        }
+    }
+
+    /** Cancels single seats of a purchased booking, whether or not the train has left. A line without seats is removed. */
+    record CancelSeats(BookingReference reference, int expectedVersion, List<LineSeat> seats) implements BookingUpdate {
+        public CancelSeats {
+            checkVersion(expectedVersion);
+            Limits.checkRange("seat count", seats.size(), 1, Limits.MAX_SEATS_PER_BOOKING);
+            seats = List.copyOf(seats);
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.CANCEL_SEATS;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            RequestCodec.writeBookingFields(writer, this).writeList(seats, LineSeat::write);
+        }
+
+        @Override
+        public CancelSeats withReference(BookingReference newReference) {
+            return new CancelSeats(newReference, expectedVersion, seats);
+        }
+    }
+
+    /**
+     * Atomically removes lines of a hold or a purchased booking, and adds others. A hold keeps its expiry time.
+     *
+     * @param lineNumbers the lines to remove, which may be none or {@link #ALL_LINES}
+     * @param lines the lines to add, which may be none
+     * @param details the new details of a purchased booking, or null to keep the current ones
+     */
+    record Amend(
+            BookingReference reference,
+            int expectedVersion,
+            Set<Integer> lineNumbers,
+            List<LineRequest> lines,
+            byte @Nullable [] details)
+            implements BookingUpdate {
+        public Amend {
+            checkVersion(expectedVersion);
+            if (lineNumbers.isEmpty() && lines.isEmpty()) {
+                throw new IllegalArgumentException("an amendment needs lines to remove or lines to add");
+            }
+            lineNumbers = lineNumbers.isEmpty() ? Set.of() : copyLineNumbers(lineNumbers);
+            lines = lines.isEmpty() ? List.of() : copyLines(lines);
+            if (details != null) {
+                Limits.checkDetails(details);
+            }
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.AMEND;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            RequestCodec.writeLineChange(writer, this, lineNumbers, keys);
+            RequestCodec.writeOptionalDetails(writer.writeBoolean(lineNumbers.isEmpty()), details);
+        }
+
+        @Override
+        @SuppressWarnings("NullAway") // javac drops the annotation of an array parameter from a compact constructor.
+        public Amend withReference(BookingReference newReference) {
+            return new Amend(newReference, expectedVersion, lineNumbers, lines, details);
+        }
+    }
+
+    /**
+     * Atomically replaces lines of a purchased booking by those of a hold, which ends. Its lines take the lowest unused numbers,
+     * in their order, and are not in the receipt.
+     *
+     * @param lineNumbers the lines to replace, which may be none or {@link #ALL_LINES}
+     * @param details the new details, or null to keep the current ones
+     */
+    record ExchangeForHold(
+            BookingReference reference,
+            int expectedVersion,
+            Set<Integer> lineNumbers,
+            BookingReference hold,
+            int expectedHoldVersion,
+            byte @Nullable [] details)
+            implements BookingUpdate {
+        public ExchangeForHold {
+            checkVersion(expectedVersion);
+            checkVersion(expectedHoldVersion);
+            if (hold.id().equals(reference.id())) {
+                throw new IllegalArgumentException("the hold and the booking both have id=" + hold.id());
+            }
+            lineNumbers = lineNumbers.isEmpty() ? Set.of() : copyLineNumbers(lineNumbers);
+            if (details != null) {
+                Limits.checkDetails(details);
+            }
+        }
+
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.EXCHANGE_FOR_HOLD;
+        }
+
+        @Override
+        public DeclaredKeys collectKeys() {
+            return DeclaredKeys.collectPair(reference, hold);
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            RequestCodec.writeLineChange(writer, this, lineNumbers, keys);
+            hold.id().write(writer);
+            Varints.write(writer, expectedHoldVersion);
+            Varints.write(
+                    writer,
+                    hold.keys().stream()
+                            .mapToInt(key -> 1 << keys.indexOf(key.segmentKey()))
+                            .sum());
+            RequestCodec.writeOptionalDetails(writer.writeBoolean(lineNumbers.isEmpty()), details);
+        }
+
+        /** Replaces the reference with the same id: that of the booking or that of the hold. */
+        @Override
+        @SuppressWarnings("NullAway") // javac drops the annotation of an array parameter from a compact constructor.
+        public ExchangeForHold withReference(BookingReference newReference) {
+            boolean isHold = newReference.id().equals(hold.id());
+            return new ExchangeForHold(
+                    isHold ? reference : newReference,
+                    expectedVersion,
+                    lineNumbers,
+                    isHold ? newReference : hold,
+                    expectedHoldVersion,
+                    details);
         }
     }
 

@@ -36,6 +36,18 @@ public final class DeclaredKeys {
         return keys;
     }
 
+    /** Returns the keys of two bookings, each with the parts of both ids. */
+    static DeclaredKeys collectPair(BookingReference first, BookingReference second) {
+        long bookingPartMask = first.id().getPartMask() | second.id().getPartMask();
+        DeclaredKeys keys = new DeclaredKeys(first.keys().size() + second.keys().size());
+        for (BookingReference reference : List.of(first, second)) {
+            reference
+                    .keys()
+                    .forEach(key -> keys.add(key.segmentKey(), bookingPartMask | Parts.toPartMask(key.coachMask())));
+        }
+        return keys;
+    }
+
     static DeclaredKeys createSingle(DepartureId departure, long partMask) {
         DeclaredKeys keys = new DeclaredKeys(1);
         keys.add(departure.getSegmentKey(), partMask);

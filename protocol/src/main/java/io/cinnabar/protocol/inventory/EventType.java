@@ -7,7 +7,7 @@ public enum EventType {
     BOOKING_PURCHASED,
     BOOKING_EXTENDED,
     BOOKING_RELEASED,
-    /** Of some lines or of all. */
+    /** Of some seats, some lines or all. */
     BOOKING_CANCELLED,
     BOOKING_EXCHANGED,
     BOOKING_DETAILS_ERASED,
@@ -30,7 +30,9 @@ public enum EventType {
     /** An operator has moved lines to another departure or other seats. */
     BOOKING_REACCOMMODATED,
     /** A swap of one departure's coaches gives the lines other seats. */
-    BOOKING_RESEATED;
+    BOOKING_RESEATED,
+    /** The lines of a hold have changed. Those of a purchase are exchanged or cancelled. */
+    BOOKING_AMENDED;
 
     private final boolean isAboutBooking = name().startsWith("BOOKING_");
 

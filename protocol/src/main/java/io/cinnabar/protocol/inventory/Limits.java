@@ -28,6 +28,8 @@ public final class Limits {
     /** Seats of one booking on one departure, summed over its lines. */
     public static final int MAX_BOOKED_SEATS_PER_DEPARTURE = 64;
 
+    public static final int MAX_SEATS_PER_BOOKING = MAX_DEPARTURES_PER_BOOKING * MAX_BOOKED_SEATS_PER_DEPARTURE;
+
     public static final int MAX_DETAILS_BYTES = 128 * 1024;
 
     /** Details of the bookings in one of a departure's {@link Parts#BOOKING_PART_COUNT} booking parts. */

@@ -54,7 +54,10 @@ public enum Opcode {
     LIST_DEFINITIONS(39, Kind.QUERY, 7, Trait.SCAN),
     GET_TRIP_STATES(40, Kind.QUERY, 7),
     SET_TIME_ZONES(41, Kind.ADMIN_COMMAND, 7, Trait.GROWS_STATE),
-    GET_TIME_ZONES(42, Kind.QUERY, 7);
+    GET_TIME_ZONES(42, Kind.QUERY, 7),
+    CANCEL_SEATS(43, Kind.SELL_COMMAND, 7),
+    AMEND(44, Kind.SELL_COMMAND, 7, Trait.GROWS_STATE),
+    EXCHANGE_FOR_HOLD(45, Kind.SELL_COMMAND, 7, Trait.GROWS_STATE);
 
     private enum Kind {
         SELL_COMMAND,

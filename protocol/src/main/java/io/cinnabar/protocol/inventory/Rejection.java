@@ -56,7 +56,9 @@ public record Rejection(
         PRECONDITION_FAILED("the departure has changed since it was read, or does not satisfy the precondition"),
         SALES_OPEN_MISMATCH("sales_open differs from the departure's; a definition does not open or close sales"),
         DEPARTURE_CANCELLED("the departure is cancelled"),
-        STOP_CANCELLED("the train's call at the first or last stop of the range is cancelled");
+        STOP_CANCELLED("the train's call at the first or last stop of the range is cancelled"),
+        SEAT_NOT_BOOKED("the line does not have a seat with these labels"),
+        HOLD_NOT_FOUND("the hold whose lines the booking should get does not exist");
 
         private final String description;
 

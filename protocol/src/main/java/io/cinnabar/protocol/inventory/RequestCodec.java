@@ -4,6 +4,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Varints;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the fields that several {@link Command}s have. */
 final class RequestCodec {
@@ -19,6 +20,13 @@ final class RequestCodec {
             ByteWriter writer, Command.BookingUpdate update, Set<Integer> lineNumbers, DeclaredKeys keys) {
         writeLineMask(writeBookingFields(writer, update), lineNumbers);
         writeLines(writer.writeByte(update.reference().keys().size()), update.lines(), keys);
+    }
+
+    static void writeOptionalDetails(ByteWriter writer, byte @Nullable [] details) {
+        writer.writeBoolean(details != null);
+        if (details != null) {
+            writer.writeBytes(details);
+        }
     }
 
     static void writeImportConditions(

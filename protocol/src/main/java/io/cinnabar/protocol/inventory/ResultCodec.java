@@ -46,7 +46,7 @@ final class ResultCodec {
     }
 
     private static BookingReference readReference(ByteReader reader, Command.BookingCommand command) {
-        DeclaredKeys declaredKeys = DeclaredKeys.collect(command);
+        DeclaredKeys declaredKeys = command.collectKeys();
         if (declaredKeys.getCount() == 1) {
             BookingReference.Key key =
                     new BookingReference.Key(declaredKeys.getSegmentKey(0), (int) Varints.read(reader));

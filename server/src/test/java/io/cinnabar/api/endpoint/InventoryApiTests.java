@@ -99,6 +99,7 @@ class InventoryApiTests {
         for (String action : List.of("checkpoint", "digest", "transfer-leadership")) {
             client.post("/v1/admin/" + action, "{}").expectStatus(202);
         }
+        amendBooking();
         searchTrips();
         manageDisruption();
         await().until(() ->
@@ -140,6 +141,31 @@ class InventoryApiTests {
                 .expectStatus(200);
         assertThat(client.get("/v1/stations").expectStatus(200).findValuesAsString("time_zone"))
                 .containsExactly("Europe/Zurich");
+    }
+
+    private void amendBooking() {
+        client.loadDeparture("A1");
+        client.loadDeparture("A2");
+        String booking = client.post("/v1/bookings", "{'lines': [%s]}".formatted(formatLine("A1", "'seat_count': 3")))
+                .getHeader("location");
+        String refund = "{'expected_version': 1, 'seats': [{'line_number': 0, 'coach': 'B', 'seat': '2'}]}";
+        client.post(booking + "/cancel", refund.replace("'2'", "'4'")).expectProblem(422, "seat-not-booked");
+        client.post(booking + "/cancel", refund.replace("]}", "], 'line_numbers': [0]}"))
+                .expectProblem(400, "invalid-request");
+        client.post(booking + "/cancel", refund).expectStatus(200);
+        client.post(booking + "/amend", "{'expected_version': 2}").expectProblem(400, "invalid-request");
+        client.post(booking + "/amend", "{'expected_version': 2, 'add_lines': [%s]}".formatted(formatLine("A2", "")))
+                .expectStatus(200);
+        String hold = client.post("/v1/holds", "{'lines': [%s]}".formatted(formatLine("A2", "'travel_class': 'first'")))
+                .expectStatus(201)
+                .get("reference")
+                .asString();
+        String exchange =
+                "{'expected_version': %d, 'remove_line_numbers': [1], 'hold': '%s', 'expected_hold_version': 1}";
+        client.post(booking + "/exchange-for-hold", exchange.formatted(3, hold)).expectStatus(200);
+        client.post(booking + "/exchange-for-hold", exchange.formatted(4, hold)).expectProblem(404, "hold-not-found");
+        assertThat(client.get(booking).expectStatus(200).findValuesAsString("coach"))
+                .containsExactly("B", "B", "A");
     }
 
     private void manageDisruption() {

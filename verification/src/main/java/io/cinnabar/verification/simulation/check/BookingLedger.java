@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** The life of every booking, derived from receipts alone. Simulated clients cancel and exchange only whole bookings. */
+/** The life of every booking, derived from receipts alone. */
 final class BookingLedger {
     private static final class Entry {
         final List<BookingReference> references = new ArrayList<>();
@@ -47,7 +47,8 @@ final class BookingLedger {
         this.state = state;
     }
 
-    void recordReceipt(Command.BookingCommand command, Receipt receipt, long logTime) {
+    /** {@code departures} are those on which the booking has seats afterwards. */
+    void recordReceipt(Command.BookingCommand command, Receipt receipt, Set<DepartureId> departures, long logTime) {
         Entry entry = entries.computeIfAbsent(command.getBookingId(), _ -> new Entry());
         if (command instanceof Command.EraseDetails && receipt.status() == BookingStatus.CANCELLED) {
             if (entry.isPurchased()) {
@@ -70,9 +71,17 @@ final class BookingLedger {
         entry.version = receipt.version();
         entry.expiryTime = receipt.expiryTime();
         entry.details = getDetailsAfter(command, entry.details);
-        if (!receipt.addedLines().isEmpty()) {
-            entry.departures.clear();
-            receipt.addedLines().forEach(line -> entry.departures.add(line.departure()));
+        entry.departures.clear();
+        entry.departures.addAll(departures);
+        if (departures.isEmpty()
+                != (entry.status == BookingStatus.RELEASED || entry.status == BookingStatus.CANCELLED)) {
+            throw Invariant.BOOKING_MATCHES_RECEIPTS.createViolation(
+                    "command=%s gave receipt=%s, but leaves seats on departures=%s", command, receipt, departures);
+        }
+        if (command instanceof Command.ExchangeForHold exchange) {
+            Entry hold = Objects.requireNonNull(entries.get(exchange.hold().id()));
+            hold.status = BookingStatus.RELEASED;
+            checkReferences(hold);
         }
         if (!entry.references.contains(receipt.reference())) {
             entry.references.add(receipt.reference());
@@ -108,7 +117,7 @@ final class BookingLedger {
         };
     }
 
-    /** A hold cannot move, so only bookings that were purchased are read. */
+    /** A hold may have expired, so it is read only once it is purchased or released. */
     private void checkReferences(Entry entry) {
         if (entry.status == BookingStatus.HELD) {
             return;
@@ -128,7 +137,7 @@ final class BookingLedger {
         }
     }
 
-    /** Each command and each retirement of one of the booking's two departures can add one step. */
+    /** Each command, and each retirement of a departure that it added, can add one step. */
     private Result<Booking> followReference(BookingReference reference, int version) {
         Result<Booking> result = state.read(new Query.GetBooking(reference));
         for (int stepCount = 0; stepCount < 2 * version && !result.isAccepted(); stepCount++) {

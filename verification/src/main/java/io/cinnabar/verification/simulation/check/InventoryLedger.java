@@ -37,8 +37,9 @@ final class InventoryLedger {
             if (result.isAccepted()) {
                 Receipt receipt = toReceipt(bookingCommand, result.getValue());
                 receipt.addedLines().forEach(departures::checkNotCancelled);
-                bookings.recordReceipt(bookingCommand, receipt, logTime);
                 seats.recordReceipt(bookingCommand, receipt, departures::getDefinition, logTime);
+                bookings.recordReceipt(
+                        bookingCommand, receipt, seats.listDepartures(bookingCommand.getBookingId()), logTime);
             } else {
                 bookings.recordRejection(bookingCommand, result.getRejection().cause());
             }

@@ -7,15 +7,20 @@ import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Who has which seat, derived from receipts alone, so that it shares no logic with the inventory. */
@@ -33,22 +38,81 @@ final class SeatLedger {
         this.counters = counters;
     }
 
-    /** Simulated clients cancel and exchange only whole bookings. */
     void recordReceipt(
             Command.BookingCommand command,
             Receipt receipt,
             Function<DepartureId, DepartureDefinition> definitions,
             long logTime) {
         BookingId id = command.getBookingId();
-        boolean isLive = receipt.status() == BookingStatus.HELD || receipt.status() == BookingStatus.PURCHASED;
-        if (!isLive || !command.lines().isEmpty()) {
+        Set<Integer> removedLineNumbers = switch (command) {
+            case Command.Release _ -> Command.ALL_LINES;
+            case Command.Cancel cancel -> cancel.lineNumbers();
+            case Command.Exchange exchange -> exchange.lineNumbers();
+            case Command.Reaccommodate move -> move.lineNumbers();
+            case Command.Amend amend -> amend.lineNumbers();
+            case Command.ExchangeForHold exchange -> exchange.lineNumbers();
+            default -> Set.of();
+        };
+        if (!removedLineNumbers.isEmpty()) {
             claimsByDeparture
                     .values()
-                    .forEach(
-                            claims -> claims.removeIf(claim -> claim.bookingId().equals(id)));
+                    .forEach(claims -> claims.removeIf(
+                            claim -> claim.bookingId.equals(id) && removedLineNumbers.contains(claim.lineNumber)));
+        }
+        if (command instanceof Command.CancelSeats cancel) {
+            cancel.seats().forEach(seat -> removeSeat(id, seat));
+        } else if (command instanceof Command.ExchangeForHold exchange) {
+            transferClaims(exchange.hold().id(), id, logTime);
         }
         expiryTimes.put(id, receipt.status() == BookingStatus.PURCHASED ? Long.MAX_VALUE : receipt.expiryTime());
         receipt.addedLines().forEach(line -> addClaim(id, line, definitions.apply(line.departure()), logTime));
+    }
+
+    /** Returns the departures on which a booking has seats. */
+    Set<DepartureId> listDepartures(BookingId id) {
+        Set<DepartureId> departures = new HashSet<>(claimsByDeparture.keySet());
+        departures.removeIf(departure -> claimsByDeparture.getOrDefault(departure, List.of()).stream()
+                .noneMatch(claim -> claim.bookingId.equals(id)));
+        return departures;
+    }
+
+    private List<Claim> listClaims(BookingId id) {
+        return claimsByDeparture.values().stream()
+                .flatMap(List::stream)
+                .filter(claim -> claim.bookingId.equals(id))
+                .sorted(Comparator.comparingInt(Claim::lineNumber))
+                .toList();
+    }
+
+    private void removeSeat(BookingId id, LineSeat seat) {
+        SeatName name = new SeatName(seat.coach(), seat.seat());
+        Claim claim = listClaims(id).stream()
+                .filter(other -> other.lineNumber == seat.lineNumber() && other.seats.contains(name))
+                .findFirst()
+                .orElseThrow(() -> Invariant.BOOKING_MATCHES_RECEIPTS.createViolation(
+                        "booking=%s did not have the cancelled %s", id, seat));
+        List<SeatName> keptSeats =
+                claim.seats.stream().filter(other -> !other.equals(name)).toList();
+        for (List<Claim> claims : claimsByDeparture.values()) {
+            if (claims.remove(claim) && !keptSeats.isEmpty()) {
+                claims.add(new Claim(id, claim.lineNumber, claim.fromCode, claim.toCode, keptSeats));
+            }
+        }
+    }
+
+    private void transferClaims(BookingId holdId, BookingId id, long logTime) {
+        long expiryTime = expiryTimes.getOrDefault(holdId, 0L);
+        if (expiryTime <= logTime || expiryTime == Long.MAX_VALUE) {
+            throw Invariant.APPLIED_ONCE.createViolation(
+                    "booking=%s took the lines of %s, which is no live hold", id, holdId);
+        }
+        for (Claim claim : listClaims(holdId)) {
+            BitSet usedNumbers = new BitSet();
+            listClaims(id).forEach(other -> usedNumbers.set(other.lineNumber));
+            Claim moved = new Claim(id, usedNumbers.nextClearBit(0), claim.fromCode, claim.toCode, claim.seats);
+            claimsByDeparture.values().forEach(claims -> Collections.replaceAll(claims, claim, moved));
+        }
+        expiryTimes.remove(holdId);
     }
 
     void recordReseating(Command.ReseatDeparture command, long logTime) {

@@ -3,6 +3,8 @@ package io.cinnabar.verification.simulation.client;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.TimedIds;
+import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingStatus;
@@ -16,6 +18,7 @@ import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Receipt;
@@ -35,7 +38,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -285,6 +290,9 @@ public final class Workload {
     private Command<?> drawUpdate(KnownBooking booking) {
         BookingReference reference = booking.reference();
         int version = random.nextBoolean() ? booking.version() : Command.ANY_VERSION;
+        if (random.nextInt(4) == 0) {
+            return drawAmendment(booking, version);
+        }
         int choice = random.nextInt(5);
         if (booking.status() == BookingStatus.HELD) {
             return switch (choice) {
@@ -304,6 +312,46 @@ public final class Workload {
                         reference, version, Command.ALL_LINES, drawLines(), choice == 1 ? null : drawDetails());
             default -> new Command.Cancel(reference, version, Command.ALL_LINES);
         };
+    }
+
+    @SuppressWarnings("NullAway") // It misses the annotations on the arrays of details.
+    private Command<?> drawAmendment(KnownBooking booking, int version) {
+        BookingReference reference = booking.reference();
+        Set<Integer> lineNumbers = random.nextBoolean() ? Set.of() : Set.of(0);
+        boolean isPurchased = booking.status() == BookingStatus.PURCHASED;
+        int choice = random.nextInt(3);
+        Optional<KnownBooking> hold = bookings.reversed().stream()
+                .filter(other -> other.status() == BookingStatus.HELD
+                        && !other.reference().id().equals(reference.id()))
+                .findFirst();
+        if (isPurchased && choice == 0 && hold.isPresent()) {
+            return new Command.ExchangeForHold(
+                    reference,
+                    version,
+                    lineNumbers,
+                    hold.get().reference(),
+                    hold.get().version(),
+                    null);
+        }
+        Result<Booking> current = context.oracle().readState(new Query.GetBooking(reference));
+        if (isPurchased && choice == 1 && current.isAccepted()) {
+            return new Command.CancelSeats(
+                    reference,
+                    version,
+                    List.of(describeFirstSeat(current.getValue().lines().getFirst())));
+        }
+        return new Command.Amend(reference, version, lineNumbers, List.of(drawLine()), null);
+    }
+
+    private LineSeat describeFirstSeat(BookedLine line) {
+        Seat seat = line.seats().getFirst();
+        Coach coach = context.oracle()
+                .readState(new Query.GetDeparture(line.departure()))
+                .getValue()
+                .definition()
+                .coaches()
+                .get(seat.coachIndex());
+        return new LineSeat(line.lineNumber(), coach.label(), coach.seatLabels().get(seat.seatIndex()));
     }
 
     private List<LineRequest> drawLines() {
