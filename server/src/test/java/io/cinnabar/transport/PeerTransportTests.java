@@ -2,6 +2,7 @@ package io.cinnabar.transport;
 
 import static io.cinnabar.protocol.SoftwareVersion.FORMAT_VERSIONS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cinnabar.cluster.ClusterConfiguration;
@@ -22,6 +23,7 @@ import io.cinnabar.server.network.RecordingListener;
 import io.cinnabar.server.network.RecordingListener.Delivery;
 import io.cinnabar.server.network.TestCluster;
 import io.cinnabar.server.network.TestResolverProvider;
+import io.cinnabar.storage.file.DiskFullException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -36,6 +38,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -282,6 +285,30 @@ final class PeerTransportTests {
 
         assertThat(storedVersions).containsExactly(finalized.max());
         assertThat(PeerHello.decode(second.readFrame().payload()).versions()).isEqualTo(finalized);
+    }
+
+    @Test
+    void repeatsAFailedWriteOfAHigherVersionOnTheStoreExecutor() throws Exception {
+        cluster = new TestCluster(directory, 3, false);
+        int oldVersion = FORMAT_VERSIONS.max();
+        VersionRange finalized = new VersionRange(oldVersion + 1, oldVersion + 1);
+        AtomicBoolean isDiskFull = new AtomicBoolean(true);
+        ClusterVersion version = new ClusterVersion(new VersionRange(oldVersion, finalized.max()), _ -> {
+            if (isDiskFull.get()) {
+                throw new DiskFullException("injected");
+            }
+        });
+        List<Runnable> storeTasks = new ArrayList<>();
+        MemberTable members = new MemberTable(
+                cluster.configuration, 1, 0, new byte[0], _ -> {}, storeTasks::add, 1, () -> 0, version);
+        PeerHello hello =
+                new PeerHello(cluster.configuration.clusterId(), 3, 1, 0, 8, cluster.listMembers(), finalized);
+
+        assertThatThrownBy(() -> members.acceptHello(hello)).isInstanceOf(DiskFullException.class);
+        isDiskFull.set(false);
+        List.copyOf(storeTasks).forEach(Runnable::run);
+
+        assertThat(version.getCurrent()).isEqualTo(finalized.max());
     }
 
     @Test

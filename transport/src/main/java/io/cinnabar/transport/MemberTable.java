@@ -219,7 +219,8 @@ public final class MemberTable {
     }
 
     /**
-     * Adopts the members and the version of an authenticated peer. A higher version blocks for one synced write.
+     * Adopts the members and the version of an authenticated peer. A higher version blocks for one synced write. If
+     * that fails, it is repeated in the background, so that a later connection succeeds.
      *
      * @throws ConnectionException if the process or machine at either end has a successor, or a release that is too old
      */
@@ -231,7 +232,14 @@ public final class MemberTable {
                             .formatted(hello.senderId(), hello.versions(), replicaId, version.getRange()));
         }
         acceptMembers(hello);
-        version.raiseTo(hello.versions().min());
+        int peerVersion = hello.versions().min();
+        try {
+            version.raiseTo(peerVersion);
+        } catch (RuntimeException e) {
+            // That executor frees space and retries on a full disk, and stops the process after any other failure.
+            background.execute(() -> version.raiseTo(peerVersion));
+            throw e;
+        }
     }
 
     /** Is {@link #mergeMembers} for a peer whose claim, if it has one, is the highest. */
