@@ -30,3 +30,12 @@ Times are the replica's own; the benchmark's criterion on latency was met up to 
 A receiver at its limit of garbage must free as much as it lacks. Its fetches wait for a scan of the images and then for one collecting thread, which copies one to two bytes for
 each that it frees. In the second run it wrote 12 GB to receive 3.6, whereas the empty replica received 300 MB/s. It cannot discard log meanwhile, so after about 30 s
 its disk is full, and it skips again. Collecting with several threads, and starting before the images are verified, are untried.
+
+## Further questions for separate machines
+
+A scaled-down run on the shared machine (three replicas, 4 GB on disks of 9.6 GB) reproduced the refusals, and a rejoin of 139 s. But its disk and its cores
+were saturated by other work, so checkpoints took up to 25 s, and it cannot tell a slow control loop from a slow disk.
+
+1. With [the faster collection](bugs/tight-disk-refuses-sales.md), do five replicas with 15 GB on 25.6 GB of their own disk refuse or slow any sale?
+   What limits the survivors and the receiver there: link, disk or cores?
+2. Over real links and with 8 cores for each replica, how long are the standard rejoin and that with tickets, beside the link time?

@@ -38,6 +38,9 @@ public final class Checkpointer {
      */
     private static final int BACKOFF_FACTOR = 8;
 
+    /** The collection that the next checkpoint plans begins this many checkpoint intervals from now. */
+    private static final int LOOKAHEAD_INTERVAL_COUNT = 2;
+
     private static final double NANOS_PER_SECOND = 1e9;
 
     private final CheckpointStore store;
@@ -120,7 +123,7 @@ public final class Checkpointer {
         if (run != null) {
             run.tick();
         }
-        collector.tick(nowNanos, isDiskSpaceLow);
+        collector.tick(nowNanos, isHeadroomInUse(), isDiskSpaceLow);
     }
 
     /**
@@ -217,12 +220,14 @@ public final class Checkpointer {
         Run(Snapshot snapshot, FileDetailsStore details) {
             this.snapshot = snapshot;
             this.details = details;
-            // Without new details, no later ones would ever make the newest adopted log files due.
-            GarbageBudget budget =
-                    details.getAppendedBytes() == lastAppendedBytes ? garbageBudget.withKeptLogBytes(0) : garbageBudget;
+            long intervalBytes = details.getAppendedBytes() - lastAppendedBytes;
             lastAppendedBytes = details.getAppendedBytes();
-            initialBudget = budget.withUsefulBytes(
-                    recentWrites.sampleGarbageLimit(nowNanos, details.getAppendedBytes(), details.getLiveBytes()));
+            // Without new details, no later ones would ever make the newest adopted log files due.
+            GarbageBudget budget = intervalBytes == 0 ? garbageBudget.withKeptLogBytes(0) : garbageBudget;
+            initialBudget = budget.withUsefulBytes(recentWrites.sampleGarbageLimit(
+                            nowNanos, details.getAppendedBytes(), details.getLiveBytes()))
+                    .withExpectedBytes(
+                            Math.clamp(LOOKAHEAD_INTERVAL_COUNT * intervalBytes, 0, budget.headroomBytes() / 2));
             isRecountDue = collector.isIdle() && details.getAppendedBytes() >= recountBytes;
         }
 
@@ -262,7 +267,9 @@ public final class Checkpointer {
 
         Runnable prepare() {
             LogPoint point = snapshot.getPoint();
-            try (Checkpoint base = store.acquire()) {
+            // A base with details would retain the files that a collection empties meanwhile.
+            try (Checkpoint stored = store.acquire();
+                    Checkpoint base = stored.retainImages()) {
                 if (base.getPoint().index() > point.index()) {
                     return this::end;
                 }

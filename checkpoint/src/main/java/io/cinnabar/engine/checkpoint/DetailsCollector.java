@@ -25,6 +25,9 @@ final class DetailsCollector {
     /** It also reads the size of the live details in this time, so that a large state is compact soon after a peak. */
     private static final int IDLE_PASS_SECONDS = 150;
 
+    /** One task reads, copies and syncs in turn, which frees less than the peak stores once it copies most of what it reads. */
+    private static final int MAX_TASK_COUNT = 3;
+
     private final CheckpointStore store;
     private final CheckpointSettings settings;
     private final Supplier<StateMachine> stateMachineFactory;
@@ -36,7 +39,9 @@ final class DetailsCollector {
     /** Follows {@link #job} at once. Waiting for another checkpoint instead would let garbage fill a small disk. */
     private @Nullable Job nextJob;
 
-    private boolean isTaskRunning;
+    private int runningTaskCount;
+    private boolean isHeadroomInUse;
+    private boolean isDiskSpaceLow;
 
     private static final class Job {
         private final FileDetailsStore details;
@@ -46,6 +51,8 @@ final class DetailsCollector {
 
         /** The {@link FileDetailsStore#getAppendedBytes} that the freed bytes have made up for. */
         private long coveredBytes;
+
+        private int runningStepCount;
 
         Job(FileDetailsStore details) {
             this.details = details;
@@ -72,7 +79,7 @@ final class DetailsCollector {
 
     /** Returns whether no run will be replaced until the next start. */
     boolean isIdle() {
-        return job == null && !isTaskRunning;
+        return job == null && runningTaskCount == 0;
     }
 
     /** Returns whether a collection of other files than {@link #getBusyFiles} may be planned now. */
@@ -102,11 +109,11 @@ final class DetailsCollector {
         }
         Job newJob = new Job(details);
         job = newJob;
-        isTaskRunning = true;
+        runningTaskCount++;
         background.execute(() -> {
             DetailsCollection collection = Compaction.plan(store, details, stateMachineFactory.get(), budget);
             core.execute(() -> {
-                isTaskRunning = false;
+                runningTaskCount--;
                 if (collection == null) {
                     cancel();
                 } else {
@@ -116,7 +123,9 @@ final class DetailsCollector {
         });
     }
 
-    void tick(long nowNanos, boolean isUrgent) {
+    void tick(long nowNanos, boolean newIsHeadroomInUse, boolean newIsDiskSpaceLow) {
+        isHeadroomInUse = newIsHeadroomInUse;
+        isDiskSpaceLow = newIsDiskSpaceLow;
         Job current = job;
         DetailsCollection collection = current == null ? null : current.collection;
         if (current == null || collection == null) {
@@ -128,16 +137,7 @@ final class DetailsCollector {
                 Math.ceilDiv(bytesPerSecond, IDLE_RATE_DIVISOR),
                 bytesPerSecond);
         bucket.refill(nowNanos, collection.isPurging() ? bytesPerSecond : idleBytesPerSecond);
-        long appendedBytes = current.details.getAppendedBytes();
-        if (!collection.canMove()) {
-            // Making up for the wait at once would saturate the disk.
-            current.coveredBytes = appendedBytes;
-        } else if (!isTaskRunning) {
-            boolean isPaced = !isUrgent && current.coveredBytes >= appendedBytes;
-            if (!isPaced || bucket.hasCredit()) {
-                startStep(current, collection, isPaced);
-            }
-        }
+        startDueStep(current, collection);
     }
 
     void cancel() {
@@ -153,16 +153,43 @@ final class DetailsCollector {
         nextJob = null;
     }
 
+    private void startDueStep(Job current, DetailsCollection collection) {
+        long appendedBytes = current.details.getAppendedBytes();
+        if (!collection.canMove()) {
+            // Making up for the wait at once would saturate the disk.
+            current.coveredBytes = appendedBytes;
+            return;
+        }
+        boolean isBehind = current.coveredBytes < appendedBytes;
+        boolean isPaced = !isDiskSpaceLow && !isBehind;
+        if (collection.canStartStep(runningTaskCount)
+                && runningTaskCount < getMaxTaskCount(isBehind)
+                && (!isPaced || bucket.hasCredit())) {
+            startStep(current, collection, isPaced);
+        }
+    }
+
+    private int getMaxTaskCount(boolean isBehind) {
+        if (!isBehind || !isHeadroomInUse) {
+            return 1;
+        }
+        return isDiskSpaceLow ? MAX_TASK_COUNT : MAX_TASK_COUNT - 1;
+    }
+
     private void startStep(Job current, DetailsCollection collection, boolean isPaced) {
-        isTaskRunning = true;
+        runningTaskCount++;
+        current.runningStepCount++;
         background.execute(() -> {
             DetailsCollection.Step step = collection.runStep();
             core.execute(() -> {
-                isTaskRunning = false;
+                runningTaskCount--;
+                current.runningStepCount--;
                 bucket.charge(isPaced ? step.readBytes() : 0);
                 current.coveredBytes += (long) (Math.max(0, step.readBytes() - step.writtenBytes()) / SPEEDUP);
-                if (collection.isFinished() && job == current) {
+                if (job == current && collection.isFinished() && current.runningStepCount == 0) {
                     startNextJob();
+                } else if (job == current) {
+                    startDueStep(current, collection);
                 }
             });
         });

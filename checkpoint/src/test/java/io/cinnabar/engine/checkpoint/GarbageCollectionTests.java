@@ -128,6 +128,26 @@ class GarbageCollectionTests {
     }
 
     @Test
+    void collectionFreesFilesWhileTheNextCheckpointIsRunning() {
+        storeGarbage();
+        CheckpointSettings delayedSettings =
+                new CheckpointSettings(1 << 20, Duration.ofHours(1), Duration.ofHours(2), 1, 1, Duration.ZERO);
+        try (SimulatedReplica replica = new SimulatedReplica(disk, history, delayedSettings, 1).load()) {
+            replica.executeThrough(2010);
+            replica.startCheckpoint();
+            replica.checkpointer.stopPacing();
+            replica.runUntil(() -> !replica.checkpointer.isRunning());
+            long initialBytes = sumDetailsFileBytes();
+
+            replica.startCheckpoint();
+            replica.runUntil(() -> !replica.checkpointer.isCollecting() && replica.backgroundTasks.isEmpty());
+
+            assertThat(replica.checkpointer.isRunning()).isTrue();
+            assertThat(sumDetailsFileBytes()).isLessThan(initialBytes / 3);
+        }
+    }
+
+    @Test
     void checkpointUsesTheReserveOnlyWhileItIsAvailable() {
         try (SimulatedReplica replica = SimulatedReplica.start(disk, history, 1)) {
             disk.setCapacityBytes(disk.getUsedBytes() + 30_000);

@@ -16,8 +16,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ToIntFunction;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One garbage collection of some details files. First it receives every id that the state at one position refers to.
  * Once a checkpoint at that position is stored, it copies those details into new files, in steps. It frees each old file
- * as soon as it is done with it, so it needs little room. Used by one thread at a time, except
- * for {@link #canMove} and {@link #close}.
+ * as soon as it is done with it, so it needs little room. Thread-safe: several threads may mark, and then several may
+ * run steps.
  */
 public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DetailsCollection.class);
@@ -36,6 +39,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     /** A step usually reads at most this many times the size of a run. */
     private static final int MAX_STEP_RUNS = 2;
 
+    private final CheckpointStore store;
     private final FileDetailsStore details;
     private final FileAppender appender;
     private final LogPoint point;
@@ -50,9 +54,14 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     private final Map<DataFile, Integer> remainingRunCounts = new HashMap<>();
 
     private final Set<DataFile> files;
-    private final ByteWriter input = new ByteWriter();
-    private final ByteWriter output = new ByteWriter();
+    private final Queue<Buffers> idleBuffers = new ConcurrentLinkedQueue<>();
+
+    private volatile boolean hasSpareSpace;
+
+    // Guarded by this, as is remainingRunCounts.
     private int nextIndex;
+    private boolean isManifestDue;
+    private boolean isStoringManifest;
 
     /** The order in which runs are replaced. */
     public enum Order {
@@ -73,6 +82,8 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
      */
     private record Victim(DetailsRun run, int rank, int plannedGarbageBytes, LongArrayList liveIds) {}
 
+    private record Buffers(ByteWriter input, ByteWriter output) {}
+
     private DetailsCollection(
             CheckpointStore store,
             FileDetailsStore details,
@@ -82,6 +93,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
             SequencedSet<DataFile> files,
             Order order) {
 
+        this.store = store;
         this.details = details;
         this.appender = appender;
         this.point = point;
@@ -153,7 +165,10 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
     public void accept(long id, int length) {
         int index = ranges.findRunIndex(id);
         if (index >= 0) {
-            victimsById.get(index).liveIds.addLong(id);
+            LongArrayList liveIds = victimsById.get(index).liveIds;
+            synchronized (liveIds) {
+                liveIds.addLong(id);
+            }
         }
     }
 
@@ -170,7 +185,16 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         return isPurging;
     }
 
-    public boolean isFinished() {
+    /**
+     * Returns whether a step may begin beside {@code runningStepCount} others. Concurrent steps write more before they
+     * free a file, which on a full disk would leave no space for the manifest that frees it.
+     */
+    public boolean canStartStep(int runningStepCount) {
+        return !isFinished() && (runningStepCount == 0 || hasSpareSpace);
+    }
+
+    /** Returns whether every step has begun. */
+    public synchronized boolean isFinished() {
         return nextIndex == victims.size();
     }
 
@@ -184,37 +208,36 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
 
     /** Is {@link #runStep()}, and has {@code manifestWriter} store the present runs whenever a file has none left. */
     public Step runStep(Runnable manifestWriter) {
-        List<DetailsRun> sources = new ArrayList<>();
+        List<Victim> sources = takeVictims();
+        Buffers buffers = Objects.requireNonNullElseGet(
+                idleBuffers.poll(), () -> new Buffers(new ByteWriter(), new ByteWriter()));
+        buffers.output.truncate(0);
         long readBytes = 0;
-        int firstIndex = nextIndex;
-        output.truncate(0);
         try {
-            Victim victim;
-            do {
-                victim = victims.get(nextIndex++);
-                if (!copyLiveRecords(victim)) {
-                    nextIndex = victims.size();
+            for (Victim victim : sources) {
+                if (!copyLiveRecords(victim, buffers.input, buffers.output)) {
+                    abandonSteps();
                     return new Step(readBytes, 0);
                 }
-                sources.add(victim.run);
                 readBytes += victim.run.getContentBytes();
-            } while (!isFinished() && canMerge(victim, victims.get(nextIndex)) && isOutputSmall(readBytes));
-            details.replaceRuns(sources, writeRun(victims.subList(firstIndex, nextIndex)));
-            boolean isFileDone = false;
-            for (DetailsRun source : sources) {
-                isFileDone |= remainingRunCounts.merge(source.getFile(), -1, Integer::sum) == 0;
             }
-            if (isFileDone) {
-                manifestWriter.run();
+            details.replaceRuns(sources.stream().map(Victim::run).toList(), writeRun(sources, buffers.output));
+            if (recordReplacement(sources)) {
+                do {
+                    manifestWriter.run();
+                } while (pollManifest());
             }
         } catch (DamagedFileException e) {
             details.reportDamage(e);
-            nextIndex = victims.size();
+            abandonSteps();
         } catch (StorageException e) {
             LOGGER.warn("Garbage collection of details stopped: {}", e.getMessage());
-            nextIndex = victims.size();
+            abandonSteps();
         }
-        return new Step(readBytes, output.getLength());
+        Step step = new Step(readBytes, buffers.output.getLength());
+        idleBuffers.add(buffers);
+        hasSpareSpace = store.hasSpareSpace();
+        return step;
     }
 
     @Override
@@ -226,14 +249,56 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         return second.rank == first.rank + 1 && !details.canReceiveBetween(first.run, second.run);
     }
 
+    /** Returns the adjacent runs of the next step, or none if concurrent steps have taken the last. */
+    private synchronized List<Victim> takeVictims() {
+        int firstIndex = nextIndex;
+        long readBytes = 0;
+        long liveBytes = 0;
+        while (!isFinished()
+                && (nextIndex == firstIndex
+                        || (canMerge(victims.get(nextIndex - 1), victims.get(nextIndex))
+                                && isOutputSmall(readBytes, liveBytes)))) {
+            Victim victim = victims.get(nextIndex++);
+            readBytes += victim.run.getContentBytes();
+            liveBytes += estimateLiveBytes(victim);
+        }
+        return victims.subList(firstIndex, nextIndex);
+    }
+
+    private long estimateLiveBytes(Victim victim) {
+        DetailsRun run = victim.run;
+        long liveCount = run.getLastId() > point.position()
+                ? run.getRecordCount()
+                : Math.min(victim.liveIds.size(), run.getRecordCount());
+        return liveCount * run.getContentBytes() / run.getRecordCount();
+    }
+
     /** A run that is mostly padding would free nothing, so it takes more sources whatever they cost to read. */
-    private boolean isOutputSmall(long readBytes) {
-        return output.getLength() < FileSystem.BLOCK_BYTES / 2
-                || (output.getLength() < runBytes / 2 && readBytes < (long) MAX_STEP_RUNS * runBytes);
+    private boolean isOutputSmall(long readBytes, long liveBytes) {
+        return liveBytes < FileSystem.BLOCK_BYTES / 2
+                || (liveBytes < runBytes / 2 && readBytes < (long) MAX_STEP_RUNS * runBytes);
+    }
+
+    private synchronized void abandonSteps() {
+        nextIndex = victims.size();
+    }
+
+    /** Returns whether the caller must store the manifest, because a file has no runs left and no other step is storing it. */
+    private synchronized boolean recordReplacement(List<Victim> sources) {
+        for (Victim source : sources) {
+            isManifestDue |= remainingRunCounts.merge(source.run.getFile(), -1, Integer::sum) == 0;
+        }
+        return !isStoringManifest && pollManifest();
+    }
+
+    private synchronized boolean pollManifest() {
+        isStoringManifest = isManifestDue;
+        isManifestDue = false;
+        return isStoringManifest;
     }
 
     /** Appends the marked records, and those after the position, to the output. Returns false if the store is closed. */
-    private boolean copyLiveRecords(Victim victim) {
+    private boolean copyLiveRecords(Victim victim, ByteWriter input, ByteWriter output) {
         DetailsRun run = details.retainRun(victim.run.getFirstId());
         if (run == null) {
             return false;
@@ -275,7 +340,7 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         return index;
     }
 
-    private @Nullable DetailsRun writeRun(List<Victim> sources) {
+    private @Nullable DetailsRun writeRun(List<Victim> sources, ByteWriter output) {
         if (output.getLength() == 0) {
             return null;
         }

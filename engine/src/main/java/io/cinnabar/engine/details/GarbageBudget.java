@@ -7,15 +7,17 @@ package io.cinnabar.engine.details;
  * @param headroomBytes how far {@code spareBytes} can fall below zero until the disk is full
  * @param usefulBytes the garbage that saves enough copying at the present load to be worth its space
  * @param keptLogBytes the newest adopted log files, which the log retains anyway; 0 if none are being adopted
+ * @param expectedBytes the details that will be stored before a later collection can free any
  */
-public record GarbageBudget(long spareBytes, long headroomBytes, long usefulBytes, long keptLogBytes) {
+public record GarbageBudget(
+        long spareBytes, long headroomBytes, long usefulBytes, long keptLogBytes, long expectedBytes) {
     public static final GarbageBudget UNLIMITED = withoutUrgency(Long.MAX_VALUE);
 
     private static final int NORMAL_AMPLIFICATION = 4;
     private static final int FULL_DISK_AMPLIFICATION = 64;
 
     public GarbageBudget(long spareBytes, long headroomBytes) {
-        this(spareBytes, headroomBytes, Long.MAX_VALUE, 0);
+        this(spareBytes, headroomBytes, Long.MAX_VALUE, 0, 0);
     }
 
     /** Returns a budget whose collections copy no more for each byte freed than those of a large disk. */
@@ -24,15 +26,20 @@ public record GarbageBudget(long spareBytes, long headroomBytes, long usefulByte
     }
 
     public GarbageBudget subtractBytes(long byteCount) {
-        return new GarbageBudget(spareBytes - byteCount, headroomBytes, usefulBytes, keptLogBytes);
+        return new GarbageBudget(spareBytes - byteCount, headroomBytes, usefulBytes, keptLogBytes, expectedBytes);
     }
 
     public GarbageBudget withUsefulBytes(long byteCount) {
-        return new GarbageBudget(spareBytes, headroomBytes, byteCount, Math.min(keptLogBytes, byteCount));
+        return new GarbageBudget(
+                spareBytes, headroomBytes, byteCount, Math.min(keptLogBytes, byteCount), expectedBytes);
     }
 
     public GarbageBudget withKeptLogBytes(long byteCount) {
-        return new GarbageBudget(spareBytes, headroomBytes, usefulBytes, byteCount);
+        return new GarbageBudget(spareBytes, headroomBytes, usefulBytes, byteCount, expectedBytes);
+    }
+
+    public GarbageBudget withExpectedBytes(long byteCount) {
+        return new GarbageBudget(spareBytes, headroomBytes, usefulBytes, keptLogBytes, byteCount);
     }
 
     /**

@@ -2,6 +2,7 @@ package io.cinnabar.engine.details;
 
 import io.cinnabar.storage.LogPoint;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /**
  * The details of a transferred state that will never be stored, because a later entry has released them. The store is
@@ -31,6 +32,11 @@ public final class OmittedDetails {
 
     public synchronized boolean contains(long id) {
         return omittedIds.contains(id);
+    }
+
+    /** Returns {@link #contains} without its lock, for a scan during which no ids are added. */
+    public synchronized LongPredicate createIdFilter() {
+        return omittedIds::contains;
     }
 
     /** Returns the index from which on no read that has failed so far would need its omitted details, or 0. */

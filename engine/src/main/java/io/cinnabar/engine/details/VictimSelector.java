@@ -33,8 +33,8 @@ final class VictimSelector {
     /** A collection copies this fraction of the records, which bounds its marks, and a purge that of the bytes. */
     private static final int STATE_DIVISOR = 8;
 
-    /** A collection may always copy this many records. */
-    private static final int MIN_RECORD_LIMIT = 2 << 20;
+    /** A collection may always copy this many records, whose marks take 32 MiB. */
+    private static final int MIN_RECORD_LIMIT = 4 << 20;
 
     /** An adopted log file that would cost more than this to empty stays, and the log creates another. */
     private static final int MAX_RETURN_AMPLIFICATION = 2;
@@ -144,8 +144,10 @@ final class VictimSelector {
         long allowedBytes = Math.min(
                 stateBytes * settings.garbagePercent() / 100,
                 Math.max(budget.usefulBytes(), stateBytes / IDLE_GARBAGE_DIVISOR));
-        long limitBytes =
-                Math.clamp(garbageBytes + pendingBytes + Math.min(budget.spareBytes(), allowedBytes), 0, allowedBytes);
+        long limitBytes = Math.clamp(
+                garbageBytes + pendingBytes + Math.min(budget.spareBytes() - budget.expectedBytes(), allowedBytes),
+                0,
+                allowedBytes);
         if (garbageBytes <= limitBytes) {
             return files;
         }

@@ -87,13 +87,8 @@ class FileDetailsStoreTests {
                 Arrays.stream(IDS).filter(id -> id % 100 >= garbagePercent).toArray();
         long initialBytes = store.getDiskBytes();
 
-        try (DetailsCollection collection = DetailsCollection.plan(
-                store,
-                details,
-                new DetailsCollection.MarkedState(createPoint(POSITION), 0, 0),
-                DetailsRun::getGarbageBytes,
-                new GarbageBudget(spareBytes, /* headroomBytes= */ 1_000_000, usefulBytes, 0),
-                DetailsCollection.Order.BY_ID)) {
+        try (DetailsCollection collection = planCollection(
+                new GarbageBudget(spareBytes, /* headroomBytes= */ 1_000_000).withUsefulBytes(usefulBytes))) {
             if (collection != null) {
                 Arrays.stream(liveIds).forEach(id -> collection.accept(id, 0));
                 while (!collection.isFinished()) {
@@ -104,6 +99,38 @@ class FileDetailsStoreTests {
 
         assertThat(store.getDiskBytes() < initialBytes * 0.93).isEqualTo(isCollected);
         assertReadable(details, liveIds);
+    }
+
+    @Test
+    void concurrentStepsFreeTheDetailsThatAreExpectedBeforeTheNextCollection() {
+        Arrays.stream(IDS).forEach(id -> append(details, id));
+        commit(store, details, POSITION);
+        Arrays.stream(IDS)
+                .filter(id -> id % 100 < 40)
+                .forEach(id -> details.release(id, createBytes(id).length, true, POSITION));
+        long[] liveIds = Arrays.stream(IDS).filter(id -> id % 100 >= 40).toArray();
+        long initialBytes = store.getDiskBytes();
+        GarbageBudget budget = new GarbageBudget(/* spareBytes= */ 0, /* headroomBytes= */ 9_000_000);
+        assertThat(planCollection(budget)).isNull();
+
+        try (DetailsCollection collection = planCollection(budget.withExpectedBytes(initialBytes / 2))) {
+            Arrays.stream(liveIds).parallel().forEach(id -> collection.accept(id, 0));
+            IntStream.range(0, 100).parallel().forEach(_ -> collection.runStep());
+            assertThat(collection.isFinished()).isTrue();
+        }
+
+        assertThat(store.getDiskBytes()).isLessThan(initialBytes * 3 / 4);
+        assertReadable(details, liveIds);
+    }
+
+    private DetailsCollection planCollection(GarbageBudget budget) {
+        return DetailsCollection.plan(
+                store,
+                details,
+                new DetailsCollection.MarkedState(createPoint(POSITION), 0, 0),
+                DetailsRun::getGarbageBytes,
+                budget,
+                DetailsCollection.Order.BY_ID);
     }
 
     @Test

@@ -1,12 +1,10 @@
 package io.cinnabar.recovery.transfer;
 
-import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsCollection;
 import io.cinnabar.engine.details.DetailsCollection.MarkedState;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.details.GarbageRecount;
-import io.cinnabar.engine.image.VersionClosedException;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.recovery.LogView;
 import io.cinnabar.recovery.RecoveryContext;
@@ -19,15 +17,22 @@ import org.jspecify.annotations.Nullable;
  * them. The old checkpoint refers to them, so it is deleted first. Confined to the core thread.
  */
 final class DeadDetailsCollector {
-    /** The scans take at most this fraction of one thread's time. */
-    private static final int SCAN_TIME_DIVISOR = 4;
+    /** The scans take at most this fraction of the time. */
+    private static final int SCAN_TIME_DIVISOR = 2;
+
+    /** The steps that run at once while the received details are in the headroom. */
+    private static final int MAX_STEP_COUNT = 3;
+
+    /** Fetches wait once less than this fraction of the headroom is left. */
+    private static final int KEPT_HEADROOM_DIVISOR = 4;
 
     private final RecoveryContext context;
     private final SnapshotFetch.Session session;
     private final FileDetailsStore details;
     private final TransferWriter writer;
     private @Nullable DetailsCollection collection;
-    private boolean isTaskRunning;
+    private boolean isScanning;
+    private int runningStepCount;
 
     /** Whether the estimates of the runs lack what was released before the snapshot. */
     private boolean needsRecount;
@@ -45,33 +50,34 @@ final class DeadDetailsCollector {
     }
 
     boolean isTaskRunning() {
-        return isTaskRunning;
+        return isScanning || runningStepCount > 0;
     }
 
-    /** Returns whether further details must wait for the space that this collector is freeing. */
-    boolean isFetchingBlocked() {
-        return (collection != null || (isTaskRunning && needsRecount))
-                && context.host().getGarbageBudget().spareBytes() < 0;
+    /** Returns whether details beyond {@code requestedBytes} must wait for the space that this collector is freeing. */
+    boolean isFetchingBlocked(long requestedBytes) {
+        GarbageBudget budget = context.host().getGarbageBudget().subtractBytes(requestedBytes);
+        return (collection != null || isScanning)
+                && budget.spareBytes() < budget.headroomBytes() / KEPT_HEADROOM_DIVISOR - budget.headroomBytes();
     }
 
-    /** Starts the task that is due, if any. {@code missingBytes} is the size of the details that have yet to arrive. */
+    /** Starts the tasks that are due, if any. {@code missingBytes} is the size of the details that have yet to arrive. */
     void poll(long missingBytes) {
-        if (isTaskRunning) {
+        GarbageBudget budget = context.host().getGarbageBudget();
+        if (isScanning || budget.spareBytes() >= missingBytes) {
             return;
         }
         if (collection != null) {
-            startStepIfUnpinned(collection);
-            return;
-        }
-        GarbageBudget budget = context.host().getGarbageBudget().subtractBytes(missingBytes);
-        if (budget.spareBytes() < 0 && context.getNanos() - nextScanNanos >= 0 && isOldCheckpointExpendable()) {
+            startDueSteps(collection, budget.spareBytes() < 0 ? MAX_STEP_COUNT : 1);
+        } else if (context.getNanos() - nextScanNanos >= 0 && isOldCheckpointExpendable()) {
             nextScanNanos = context.getNanos() + context.settings().progressIntervalNanos();
             MarkedState state = new MarkedState(
                     context.host().getHistory().getLastPoint(),
                     context.host().getMemoryUsage().getImageBytes(),
                     context.store().getPurgeEpoch());
-            if (needsRecount || planCollection(state, DetailsRun::getGarbageBytes, budget) != null) {
-                startScan(state, budget);
+            // The log and the new details grow meanwhile. Steps that prove unnecessary do not run.
+            GarbageBudget finalBudget = budget.subtractBytes(missingBytes).withExpectedBytes(missingBytes / 2);
+            if (needsRecount || planCollection(state, DetailsRun::getGarbageBytes, finalBudget) != null) {
+                new Scan(state, finalBudget).start();
             }
         }
     }
@@ -90,55 +96,20 @@ final class DeadDetailsCollector {
         return checkpointIndex == 0 || (log.isGapDurable() && log.gapIndex() > checkpointIndex);
     }
 
-    private void startScan(MarkedState state, GarbageBudget budget) {
-        isTaskRunning = true;
-        long startNanos = context.getNanos();
-        Snapshot snapshot = context.host().openSnapshot();
-        snapshot.whenReady(() -> runTask(() -> {
-            DetailsCollection marked = markLiveDetails(snapshot, state, budget);
-            if (marked != null) {
-                details.getOmittedDetails().advancePoint(state.point());
-                writer.discardOldCheckpoint();
-            }
-            return () -> {
-                collection = marked;
-                needsRecount = false;
-                nextScanNanos += SCAN_TIME_DIVISOR * (context.getNanos() - startNanos);
-            };
-        }));
-    }
-
-    /** Runs on a background thread. */
-    private @Nullable DetailsCollection markLiveDetails(Snapshot snapshot, MarkedState state, GarbageBudget budget) {
-        try (snapshot) {
-            StateMachine stateMachine = context.stateMachines().get();
-            GarbageRecount recount = new GarbageRecount(details, state.point().position());
-            recount.addPartition(consumer -> snapshot.listDetails(stateMachine, consumer));
-            recount.finish();
-            DetailsCollection planned = planCollection(state, recount::getGarbageBytes, budget);
-            if (planned != null) {
-                snapshot.listDetails(stateMachine, planned);
-            }
-            return planned;
-        } catch (VersionClosedException e) {
-            return null;
-        }
-    }
-
     private @Nullable DetailsCollection planCollection(
             MarkedState state, ToIntFunction<DetailsRun> garbageFunction, GarbageBudget budget) {
         return DetailsCollection.plan(
                 context.store(), details, state, garbageFunction, budget, DetailsCollection.Order.BY_FILE);
     }
 
-    private void startStepIfUnpinned(DetailsCollection running) {
-        if (running.canMove()) {
-            isTaskRunning = true;
-            runTask(() -> {
+    private void startDueSteps(DetailsCollection running, int maxStepCount) {
+        while (runningStepCount < maxStepCount && running.canStartStep(runningStepCount) && running.canMove()) {
+            runningStepCount++;
+            SnapshotFetch.submitTask(context, session, () -> {
                 running.runStep(() -> writer.saveProgress(/* isStateVerified= */ true));
                 return () -> {
                     session.recordChangedBytes(0);
-                    if (running.isFinished()) {
+                    if (--runningStepCount == 0 && running.isFinished()) {
                         close();
                     }
                 };
@@ -146,13 +117,57 @@ final class DeadDetailsCollector {
         }
     }
 
-    private void runTask(SnapshotFetch.Task task) {
-        SnapshotFetch.submitTask(context, session, () -> {
-            Runnable completion = task.run();
-            return () -> {
-                isTaskRunning = false;
-                completion.run();
-            };
-        });
+    /** Recounts the garbage in the present state, plans a collection, and marks its live details. */
+    private final class Scan {
+        private final long startNanos = context.getNanos();
+        private final Snapshot snapshot = context.host().openSnapshot();
+        private final MarkedState state;
+        private final GarbageBudget budget;
+
+        Scan(MarkedState state, GarbageBudget budget) {
+            this.state = state;
+            this.budget = budget;
+        }
+
+        void start() {
+            isScanning = true;
+            snapshot.whenReady(() -> SnapshotFetch.submitTask(context, session, () -> {
+                GarbageRecount recount =
+                        new GarbageRecount(details, state.point().position());
+                return () -> scanSnapshot(recount::addPartition, () -> planFromRecount(recount));
+            }));
+        }
+
+        private Runnable planFromRecount(GarbageRecount recount) {
+            recount.finish();
+            DetailsCollection planned = planCollection(state, recount::getGarbageBytes, budget);
+            if (planned == null) {
+                return () -> finish(null);
+            }
+            return () -> scanSnapshot(lister -> lister.accept(planned), () -> {
+                snapshot.close();
+                details.getOmittedDetails().advancePoint(state.point());
+                writer.discardOldCheckpoint();
+                return () -> finish(planned);
+            });
+        }
+
+        private void scanSnapshot(ParallelScan.Sink sink, SnapshotFetch.Task nextTask) {
+            ParallelScan.startScan(context, session, snapshot, sink, () -> {
+                if (session.isEnded()) {
+                    finish(null);
+                } else {
+                    SnapshotFetch.submitTask(context, session, nextTask);
+                }
+            });
+        }
+
+        private void finish(@Nullable DetailsCollection marked) {
+            snapshot.close();
+            collection = marked;
+            isScanning = false;
+            needsRecount = false;
+            nextScanNanos += SCAN_TIME_DIVISOR * (context.getNanos() - startNanos);
+        }
     }
 }

@@ -76,10 +76,14 @@ final class DetailsFetcher implements Fetch.Supplier {
         return needed.getRemainingBytes();
     }
 
-    /** Is {@link #getRemainingBytes}, and about the size of the batches that have been taken and not stored. */
-    long getUnstoredBytes() {
+    /** Returns about the size of the batches that have been taken and not stored. */
+    long getRequestedBytes() {
         int batchCount = fetchingBatchCount + writingBatchCount + (nextBatch == null || nextBatch.length == 0 ? 0 : 1);
-        return getRemainingBytes() + (long) batchCount * context.settings().chunkBytes();
+        return (long) batchCount * context.settings().chunkBytes();
+    }
+
+    long getUnstoredBytes() {
+        return getRemainingBytes() + getRequestedBytes();
     }
 
     @Nullable

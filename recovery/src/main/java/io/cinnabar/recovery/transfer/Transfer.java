@@ -218,7 +218,9 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         }
         Fetch fetch = download.images().pollFetch(source);
         return countFetch(
-                fetch != null || download.collector().isFetchingBlocked()
+                fetch != null
+                                || download.collector()
+                                        .isFetchingBlocked(download.details().getRequestedBytes())
                         ? fetch
                         : download.details().pollFetch(source));
     }
@@ -350,7 +352,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         if (isLeaseReleased && current.isComplete()) {
             startCommitIfDue(current);
         } else if (isLeaseReleased && !current.details().isComplete()) {
-            current.collector().poll(current.details().getRemainingBytes());
+            current.collector().poll(current.details().getUnstoredBytes());
         }
     }
 
@@ -376,12 +378,15 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     }
 
     private void startLaterCommit(Download current, Snapshot state) {
-        if (isEnded()) {
-            state.close();
-            return;
-        }
-        Checkpoint images = current.writer().acquireImages();
-        startCommit(state.getPoint(), () -> current.output().commitLaterState(images, state));
+        ParallelScan.Sink verifier = lister -> lister.accept(current.output().createOmissionVerifier(state.getPoint()));
+        ParallelScan.startScan(context, this, state, verifier, () -> {
+            if (isEnded()) {
+                state.close();
+                return;
+            }
+            Checkpoint images = current.writer().acquireImages();
+            startCommit(state.getPoint(), () -> current.output().commitLaterState(images, state));
+        });
     }
 
     private void saveProgressIfDue(Download current) {

@@ -1,6 +1,7 @@
 package io.cinnabar.recovery.transfer;
 
 import io.cinnabar.engine.checkpoint.ImageWriter;
+import io.cinnabar.engine.details.DetailsConsumer;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.engine.image.VersionClosedException;
@@ -10,6 +11,7 @@ import io.cinnabar.recovery.StateHistory;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
+import java.util.function.LongPredicate;
 
 /** Stores what a transfer has received: as saved progress, and in the end as the checkpoint. Thread-safe; all methods block. */
 final class TransferWriter {
@@ -58,14 +60,13 @@ final class TransferWriter {
      * Stores a later state, and closes both arguments. Returns false if the store has moved on.
      *
      * @param images those of the transferred snapshot
-     * @throws DamagedStateException if that state refers to omitted details, which a diverged source can cause
+     * @param state has passed a {@linkplain #createOmissionVerifier verifier}
      */
     boolean commitLaterState(Checkpoint images, Snapshot state) {
         try (images;
                 state;
                 CheckpointWriter laterWriter =
                         context.store().createWriter(images, state.getPoint(), state.getFormatVersion())) {
-            requireNoOmittedReference(state);
             details.finishReceiving();
             return ImageWriter.writeChanges(context.store(), images, laterWriter, state, details);
         } catch (VersionClosedException e) {
@@ -75,15 +76,20 @@ final class TransferWriter {
         }
     }
 
-    private void requireNoOmittedReference(Snapshot state) {
-        state.listDetails(context.stateMachines().get(), (id, _) -> {
-            if (details.getOmittedDetails().contains(id)) {
+    /**
+     * Returns a consumer of the references of the state at {@code point}. It throws {@link DamagedStateException} for
+     * omitted details, which a diverged source can cause.
+     */
+    DetailsConsumer createOmissionVerifier(LogPoint point) {
+        LongPredicate isOmitted = details.getOmittedDetails().createIdFilter();
+        return (id, _) -> {
+            if (isOmitted.test(id)) {
                 // The next start must not reuse the saved progress either.
                 context.store().markSuspect();
                 throw new DamagedStateException(
                         "the state at index=%d refers to the details with id=%d, which a source has dropped"
-                                .formatted(state.getPoint().index(), id));
+                                .formatted(point.index(), id));
             }
-        });
+        };
     }
 }

@@ -11,12 +11,13 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the blocks of unlinked files at about 200 MB/s. A file system that discards freed blocks stalls the disk for
+ * Frees the blocks of unlinked files at about 200 MB/s, and as much again for each file that waits. A file system that discards freed blocks stalls the disk for
  * 12 ms when a 64 MiB file goes at once, and every checkpoint drops many. See journal/checkpoint-stalls.md. Thread-safe.
  */
 public final class SpaceReclaimer {
     private static final long STEP_BYTES = 1 << 20;
     private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final int MAX_SPEEDUP = 8;
     private static final int MAX_QUEUED_FILE_COUNT = 64;
 
     /** Its thread ends when idle, so it needs no shutdown. The end of the process frees whatever remains. */
@@ -45,9 +46,14 @@ public final class SpaceReclaimer {
         }
     }
 
+    /** Space that waits here counts as used, so a growing queue would displace garbage and cause more copying. */
+    private long getStepBytes() {
+        return STEP_BYTES * Math.min(1 + executor.getQueue().size(), MAX_SPEEDUP);
+    }
+
     private void truncateGradually(FileChannel file) {
         try (file) {
-            for (long size = file.size() - STEP_BYTES; size > 0; size -= STEP_BYTES) {
+            for (long size = file.size() - getStepBytes(); size > 0; size -= getStepBytes()) {
                 file.truncate(size);
                 do {
                     LockSupport.parkNanos(STEP_INTERVAL_NANOS);

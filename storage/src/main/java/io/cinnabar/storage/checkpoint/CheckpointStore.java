@@ -219,6 +219,11 @@ public final class CheckpointStore implements AutoCloseable {
         dataFiles.setReserveAvailable(isAvailable);
     }
 
+    /** Returns whether twice the log's reserve is free. Blocks. */
+    public boolean hasSpareSpace() {
+        return fileSystem.getFreeBytes() >= 2 * settings.getReservedBytes();
+    }
+
     /** Has the next checkpoints replace every current file, so that no byte remains that the state has dropped. */
     public void expireFiles() {
         dataFiles.expireAll();
