@@ -4,6 +4,7 @@ import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.admin.StateDigest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,20 +126,12 @@ public final class ClusterAdministrator {
      * Raises the cluster version to the last one of the installed release, and returns it once every replica has stored
      * it. The previous release cannot run afterwards. It is safe to repeat.
      *
-     * @throws IllegalStateException if a replica does not answer or has an earlier release; nothing is changed then
+     * @throws IllegalStateException if a replica does not answer, has an earlier release or has a full disk; nothing is
+     *     changed then
      */
     public int finalizeUpgrade() throws InterruptedException {
         List<MemberStatus> members = getStatuses();
-        int version = streamAnswers(members)
-                .mapToInt(status -> status.health().formatVersions().max())
-                .max()
-                .orElse(0);
-        List<Integer> unreadyIds = listOtherIds(members, versions -> versions.max() == version);
-        if (!unreadyIds.isEmpty()) {
-            throw new IllegalStateException(
-                    "replicaIds=%s do not answer, or run an earlier release than the others. Nothing was changed"
-                            .formatted(unreadyIds));
-        }
+        int version = chooseFinalVersion(members);
         // A replica that this request misses adopts the version from its peers.
         AdminRequest request = new AdminRequest(AdminRequest.Action.FINALIZE_UPGRADE, version);
         members.forEach(member -> client.administer(member.replicaId(), request));
@@ -149,6 +142,27 @@ public final class ClusterAdministrator {
         if (!pendingIds.isEmpty()) {
             throw createTimeoutError("do not go back, and repeat the command: replicaIds=%s did not confirm version=%d"
                     .formatted(pendingIds, version));
+        }
+        return version;
+    }
+
+    /** Returns the last version of the installed release, and throws unless every replica can adopt it. */
+    static int chooseFinalVersion(List<MemberStatus> members) {
+        int version = streamAnswers(members)
+                .mapToInt(status -> status.health().formatVersions().max())
+                .max()
+                .orElse(0);
+        List<Integer> unreadyIds = listOtherIds(members, versions -> versions.max() == version);
+        if (!unreadyIds.isEmpty()) {
+            throw new IllegalStateException(
+                    "replicaIds=%s do not answer, or run an earlier release than the others. Nothing was changed"
+                            .formatted(unreadyIds));
+        }
+        // A replica that cannot store the version must refuse the peers that have, which can end the quorum.
+        if (streamAnswers(members)
+                .anyMatch(status -> status.health().sales() == SalesState.DISK_FULL
+                        && status.health().formatVersions().min() < version)) {
+            throw new IllegalStateException("a replica reports DISK_FULL; free space first. Nothing was changed");
         }
         return version;
     }

@@ -1,11 +1,14 @@
 package io.cinnabar.client.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus.Role;
+import io.cinnabar.protocol.admin.SalesState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +26,43 @@ class ClusterAdministratorTests {
                 .isEmpty();
     }
 
+    @Test
+    void upgradeIsNotFinalizedOnAFullDisk() {
+        MemberStatus running = createUpgradedMember(1, SalesState.RUNNING);
+        assertThat(ClusterAdministrator.chooseFinalVersion(
+                        List.of(running, createUpgradedMember(2, SalesState.RUNNING))))
+                .isEqualTo(8);
+        assertThatThrownBy(() -> ClusterAdministrator.chooseFinalVersion(
+                        List.of(running, createUpgradedMember(2, SalesState.DISK_FULL))))
+                .hasMessageContaining("DISK_FULL");
+    }
+
+    private static MemberStatus createUpgradedMember(int replicaId, SalesState sales) {
+        return createMember(
+                replicaId,
+                Role.FOLLOWER,
+                4,
+                new ReplicaHealth(
+                        sales,
+                        true,
+                        false,
+                        ReplicaHealth.NO_CERTIFICATE,
+                        "next",
+                        0,
+                        false,
+                        false,
+                        0,
+                        List.of(),
+                        new VersionRange(7, 8),
+                        "",
+                        false));
+    }
+
     private static MemberStatus createMember(int replicaId, Role role, long term) {
+        return createMember(replicaId, role, term, ReplicaHealth.fromFlags(true, true, "0.2.0"));
+    }
+
+    private static MemberStatus createMember(int replicaId, Role role, long term, ReplicaHealth health) {
         ReplicaStatus status = new ReplicaStatus(
                 replicaId,
                 role,
@@ -44,7 +83,7 @@ class ClusterAdministratorTests {
                 0,
                 List.of(),
                 RecoveryStatus.NONE,
-                ReplicaHealth.fromFlags(true, true, "0.2.0"));
+                health);
         return new MemberStatus(replicaId, "a", status, null);
     }
 }
