@@ -16,3 +16,6 @@ sending status requests until it serves; before, the leader could not tell it fr
 **Result.** The same command, once, on the same machine under other work: the transfer ended after 12 s, and the replica served after about 34 s. The
 survivors' share was not measured. The benchmark's criteria were still not met: once the limit ends, the replica lags by up to 370 ms, and they allow 100.
 The sources also yielded for 5.5 s of that transfer, although the leader was already leaving slack; that is the next thing to try.
+
+**After the rejoin.** The limit ended 3 s after the replica was complete, and in a second run it then lagged by 100 to 900 ms for 35 s. For a minute,
+`LagReporter` now sends the leader a status request whenever execution is 50 ms behind, which keeps the limit.

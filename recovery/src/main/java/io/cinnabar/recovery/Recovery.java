@@ -48,6 +48,7 @@ public final class Recovery {
     private @Nullable ReaderSource readerSource;
     private @Nullable Rejoin rejoin;
     private @Nullable DetailsRepair detailsRepair;
+    private @Nullable LagReporter lagReporter;
     private RecoveryStatus lastStatus = RecoveryStatus.NONE;
     private long nextLeaderlessProbeNanos;
     private boolean hasReadFailed;
@@ -72,6 +73,8 @@ public final class Recovery {
         server.tick(latencyRatio);
         if (rejoin != null) {
             rejoin.tick();
+        } else if (lagReporter != null) {
+            lagReporter.tick();
         }
         tickDetailsRepair();
         probeIfLeaderless();
@@ -258,6 +261,7 @@ public final class Recovery {
                 running.getReport().logSummary();
                 lastStatus = running.getReport().toStatus(0);
             }
+            lagReporter = running.getReport().hasRoute() ? new LagReporter(context) : lagReporter;
             rejoin = null;
         } else if (effects.isEmpty()) {
             running.sendFetchRequests();

@@ -69,6 +69,25 @@ class RecoveryTests {
     }
 
     @Test
+    void leaderCountsARejoinedReplicaAsRecoveringWhileItLags() {
+        missEntries(1, RouteChoice.TRANSFER, 600);
+        subject.start();
+        cluster.verifyConvergence();
+        Recovery leader = cluster.get(TestCluster.LEADER_ID).recovery;
+        cluster.commandIntervalMillis = 20;
+        cluster.runFor(4000);
+        assertThat(leader.isPeerRecovering()).isFalse();
+
+        subject.isDispatchPaused = true;
+        cluster.runFor(200);
+        assertThat(leader.isPeerRecovering()).isTrue();
+
+        subject.isDispatchPaused = false;
+        cluster.runFor(4000);
+        assertThat(leader.isPeerRecovering()).isFalse();
+    }
+
+    @Test
     void shortOutageAfterACheckpointDoesNotMoveTheState() {
         missEntries(3, RouteChoice.AUTO, 0);
         subject.start();

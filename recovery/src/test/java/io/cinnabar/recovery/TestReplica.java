@@ -56,6 +56,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     Recovery recovery;
     Engine engine;
     boolean isPaused;
+    boolean isDispatchPaused;
 
     double latencyRatio = 1;
     double linkBytesPerMillisecond = Double.POSITIVE_INFINITY;
@@ -401,6 +402,9 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     }
 
     private void dispatchEntries() {
+        if (isDispatchPaused) {
+            return;
+        }
         while (origin != Origin.NONE && engine.hasCapacity()) {
             long index = engine.getDispatchedPoint().index() + 1;
             if (queuedEntries.isEmpty() && (index > commitIndex || isMarkedForRepair)) {

@@ -83,11 +83,10 @@ public final class Server implements AutoCloseable {
 
     /** Opens the data directory, and starts to join the cluster and to listen for clients. */
     public Server(ServerConfiguration configuration, Supplier<StateMachine> stateMachines) throws IOException {
-        this(configuration, stateMachines, 0);
+        this(configuration, stateMachines, StartMode.NEW_PROCESS);
     }
 
-    /** @param startUptimeMillis the JVM's uptime from which the status counts this replica's start; a standby's is not 0 */
-    public Server(ServerConfiguration configuration, Supplier<StateMachine> stateMachines, long startUptimeMillis)
+    public Server(ServerConfiguration configuration, Supplier<StateMachine> stateMachines, StartMode startMode)
             throws IOException {
         this.configuration = configuration;
         try {
@@ -111,8 +110,8 @@ public final class Server implements AutoCloseable {
 
             CompletableFuture<Long> incarnation =
                     CompletableFuture.supplyAsync(() -> new SecureRandom().nextLong(), background);
-            CompletableFuture<MemoryLimit> memoryLimit =
-                    CompletableFuture.supplyAsync(() -> MachineMemory.computeLimit(configuration), background);
+            CompletableFuture<MemoryLimit> memoryLimit = CompletableFuture.supplyAsync(
+                    () -> MachineMemory.computeLimit(configuration, startMode.hasStandby()), background);
             Runnable closeStorage = () -> openingStorage.thenAccept(ReplicaStorage::close);
             closeActions.add(closeStorage);
             security = ServerSecurity.load(
@@ -161,7 +160,7 @@ public final class Server implements AutoCloseable {
                     threads.startExecutors(transport.getControlExecutor()),
                     System::nanoTime,
                     System::currentTimeMillis,
-                    runtime.getUptime() - startUptimeMillis,
+                    runtime.getUptime() - startMode.uptimeMillis(),
                     incarnation.join(),
                     storage.directory().getClusterVersion());
             feed = new ChangeFeed(environment, configuration.feed());

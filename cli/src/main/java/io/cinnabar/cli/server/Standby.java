@@ -4,6 +4,7 @@ import io.cinnabar.benchmark.scenario.TrainingRun;
 import io.cinnabar.cli.logging.LogLayout;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.server.Server;
+import io.cinnabar.server.StartMode;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.storage.file.DirectoryFlock;
 import io.cinnabar.storage.file.DirectoryLockedException;
@@ -55,10 +56,11 @@ final class Standby {
             if (Files.exists(configuration.dataDirectory())) {
                 DirectoryFlock.waitUntilUnlocked(configuration.dataDirectory());
             }
-            long startUptimeMillis = ManagementFactory.getRuntimeMXBean().getUptime();
+            StartMode startMode =
+                    new StartMode(ManagementFactory.getRuntimeMXBean().getUptime(), true);
             configuration = configurationLoader.get();
             try {
-                Server server = new Server(configuration, InventoryStateMachine::create, startUptimeMillis);
+                Server server = new Server(configuration, InventoryStateMachine::create, startMode);
                 standby.takeover.countDown();
                 LOGGER.info("the standby has taken over");
                 return server;

@@ -134,11 +134,15 @@ public final class FetchScheduler {
         context.background().execute(() -> processResponse(request, response, latencyNanos));
     }
 
-    /** A request that only queues behind others is not repeated, which would send its bytes twice over a slow link. */
+    /**
+     * A request that only queues behind earlier ones is not repeated, which would send its bytes twice over a slow link.
+     * The sources share this replica's link, so a timely response of another source counts too.
+     */
     private void restartLaterTimeouts(Request answered) {
         long nowNanos = context.getNanos();
         for (Request request : requestsById.values()) {
-            if (request.source == answered.source && request.sentNanos - answered.sentNanos >= 0) {
+            if ((request.source == answered.source || answered.isInFlight)
+                    && request.sentNanos - answered.sentNanos >= 0) {
                 request.progressNanos = nowNanos;
             }
         }
@@ -240,7 +244,7 @@ public final class FetchScheduler {
         private final long sentNanos;
         private boolean isInFlight = true;
 
-        /** When the request was sent, or the source last answered one that was not sent later. */
+        /** When the request was sent, or one that was not sent later was last answered. */
         private long progressNanos;
 
         Request(Job job, Source source, long sentNanos) {

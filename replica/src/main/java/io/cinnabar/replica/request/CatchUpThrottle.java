@@ -34,6 +34,12 @@ public final class CatchUpThrottle {
     private int saturatedWindowCount;
     private double saturatedRateSum;
 
+    /** The moving average of the windows without overload. */
+    private double normalRate;
+
+    /** The consecutive windows in which the limit was reached. */
+    private int limitedWindowCount;
+
     private double saturatedRate;
     private double peakRate;
     private boolean wasPeerRecovering;
@@ -56,8 +62,8 @@ public final class CatchUpThrottle {
             restartMeasurement();
         }
         idlePeersNanos = isPeerRecovering ? idlePeersNanos : nowNanos;
-        maxRate = isPeerRecovering && nowNanos - idlePeersNanos < MAX_DURATION_NANOS
-                ? (long) Math.max(SATURATED_RATE_SHARE * saturatedRate, MIN_PEAK_RATE_SHARE * peakRate)
+        maxRate = saturatedRate > 0 && isPeerRecovering && nowNanos - idlePeersNanos < MAX_DURATION_NANOS
+                ? (long) computeMaxRate()
                 : 0;
     }
 
@@ -76,13 +82,21 @@ public final class CatchUpThrottle {
         }
     }
 
+    private double computeMaxRate() {
+        return Math.max(SATURATED_RATE_SHARE * Math.max(saturatedRate, normalRate), MIN_PEAK_RATE_SHARE * peakRate);
+    }
+
     private void endWindow(double rate, boolean hasRefused) {
         boolean isOverloaded = hasRefused && rate >= MIN_SATURATED_BYTES_PER_SECOND;
-        if (!isOverloaded) {
+        boolean isLimited = maxRate != 0 && rate > REACHED_LIMIT_SHARE * maxRate;
+        limitedWindowCount = isLimited ? limitedWindowCount + 1 : 0;
+        normalRate += hasRefused ? 0 : (rate - normalRate) / SATURATED_WINDOW_COUNT;
+        // A limit below the normal rate causes refusals itself, so only lifting it shows whether a slowdown has ended.
+        if (!isOverloaded || (saturatedRate < normalRate && limitedWindowCount >= SATURATED_WINDOW_COUNT)) {
             saturatedRate = 0;
             peakRate = 0;
         }
-        if (!isOverloaded || (maxRate != 0 && rate > REACHED_LIMIT_SHARE * maxRate)) {
+        if (!isOverloaded || isLimited) {
             restartMeasurement();
             return;
         }

@@ -28,6 +28,15 @@ class CatchUpThrottleTests {
     }
 
     @Test
+    void slowdownDuringARejoinDoesNotOutlastItsCause() {
+        measureRate(10, 20, 50, false);
+        measureRate(4, 20, 5, true);
+
+        assertThat(measureRate(4, 20, 50, true)).isGreaterThan(16);
+        assertThat(measureRate(10, 20, 50, true)).isEqualTo(20);
+    }
+
+    @Test
     void limitFollowsASaturatedRateThatTheReceiverHasLowered() {
         measureRate(10, 150, 50, false);
         measureRate(5, 150, 38, true);

@@ -17,15 +17,21 @@ public final class MachineMemory {
     /** The JVM's code, stacks and network buffers. */
     private static final long NON_HEAP_BYTES = 256L << 20;
 
+    /** The resident memory of a trained standby process. */
+    private static final long STANDBY_BYTES = 1536L << 20;
+
     private MachineMemory() {}
 
     /** Reads the control group's files, with blocking I/O. */
-    public static MemoryLimit computeLimit(ServerConfiguration configuration) {
-        long heapBytes = Runtime.getRuntime().maxMemory();
+    public static MemoryLimit computeLimit(ServerConfiguration configuration, boolean hasStandby) {
         long stateBytes = configuration.stateMemoryBytes();
         if (stateBytes == ServerConfiguration.DERIVED_FROM_MACHINE) {
-            stateBytes =
-                    computeStateBytes(readTotalBytes(), heapBytes, configuration.cluster(), configuration.replicaId());
+            stateBytes = computeStateBytes(
+                    readTotalBytes(),
+                    Runtime.getRuntime().maxMemory(),
+                    hasStandby,
+                    configuration.cluster(),
+                    configuration.replicaId());
         }
         return new MemoryLimit(stateBytes);
     }
@@ -41,13 +47,14 @@ public final class MachineMemory {
     }
 
     /** Replicas with the same host share {@code totalBytes}. */
-    static long computeStateBytes(long totalBytes, long heapBytes, ClusterConfiguration cluster, int replicaId) {
+    static long computeStateBytes(
+            long totalBytes, long heapBytes, boolean hasStandby, ClusterConfiguration cluster, int replicaId) {
         String host = cluster.getAddress(replicaId).host();
         long localReplicaCount = cluster.addresses().stream()
                 .filter(address -> address.host().equals(host))
                 .count();
         long processBytes = totalBytes / 100 * USABLE_PERCENT / localReplicaCount;
         // A small machine lacks room for the maximum heap, but its small state does not fill the heap either.
-        return Math.max(processBytes - heapBytes - NON_HEAP_BYTES, processBytes / 4);
+        return Math.max(processBytes - heapBytes - NON_HEAP_BYTES - (hasStandby ? STANDBY_BYTES : 0), processBytes / 4);
     }
 }

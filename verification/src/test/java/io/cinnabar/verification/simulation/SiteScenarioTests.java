@@ -144,9 +144,9 @@ class SiteScenarioTests {
         scenario.network.heal();
         scenario.checkProgress();
 
-        // The first replica also repeats requests that time out on this slow link, which is no second copy.
-        assertThat(countRemoteBytes(listSite("a").getFirst()))
-                .isBetween(sales.getLiveBytes(), sales.getLiveBytes() * 14 / 10);
+        long remoteBytes =
+                listSite("a").stream().mapToLong(this::countRemoteBytes).sum();
+        assertThat(remoteBytes).isBetween(sales.getLiveBytes(), sales.getLiveBytes() * 12 / 10);
         assertThat(countRemoteBytes(listSite("a").getLast())).isLessThan(sales.getLiveBytes() / 10);
         listSite("a").forEach(sales::checkDetails);
     }
