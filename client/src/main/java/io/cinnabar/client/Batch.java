@@ -8,6 +8,7 @@ import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
+import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.InvalidRequest;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ final class Batch implements Comparable<Batch> {
 
     private @Nullable Refusal lastRefusal;
     private @Nullable BitSet growingRequests;
+    private @Nullable Boolean canUseReader;
 
     /** Orders the two results of {@link #splitByGrowth}, which have the same sequence. */
     private boolean isSecondPart;
@@ -92,6 +94,18 @@ final class Batch implements Comparable<Batch> {
 
     boolean isPinned() {
         return pinnedReplicaId != ANY_REPLICA;
+    }
+
+    /** A reader has no change feed, and a snapshot scan stays on the voter that answers its first read. */
+    boolean canUseReader() {
+        if (canUseReader == null) {
+            boolean isPermitted = type == FrameType.READS && !isPinned();
+            for (int index = 0; isPermitted && index < operations.length; index++) {
+                isPermitted = !(operations[index] instanceof EventRead) && !(callbacks[index] instanceof VoterCallback);
+            }
+            canUseReader = isPermitted;
+        }
+        return canUseReader;
     }
 
     boolean needsDeadlines() {

@@ -5,6 +5,8 @@ import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.wire.ReaderIds;
+import io.cinnabar.protocol.wire.ReaderList;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -116,9 +118,9 @@ public final class CinnabarClient implements AutoCloseable {
         return future;
     }
 
-    /** Executes {@code read} as {@link #submit(Operation)} does, and returns the id of the replica that answered it. */
+    /** Executes {@code read} on any voter, and returns the id of the one that answered it. */
     public <R> CompletableFuture<Integer> findAnsweringReplica(Operation<R> read) {
-        FutureCallback<R> callback = new FutureCallback<>();
+        FutureCallback<R> callback = new VoterCallback<>();
         // Added before the submission, so that it runs on the I/O thread, while the result is delivered.
         CompletableFuture<Integer> replicaId = callback.thenApply(result -> driver.getAnsweringReplicaId());
         submit(read, callback);
@@ -140,6 +142,13 @@ public final class CinnabarClient implements AutoCloseable {
         return future;
     }
 
+    /** Returns the readers, once any replica has answered. Their ids work in {@link #submitTo} and {@link #administer}. */
+    public CompletableFuture<ReaderList> getReaders() {
+        FutureCallback<ReaderList> future = new FutureCallback<>();
+        queue.addReadersRequest(future);
+        return future;
+    }
+
     /** Closes the connections, and fails the requests in flight with {@link CinnabarException.Reason#CLOSED}. */
     @Override
     public void close() {
@@ -150,6 +159,8 @@ public final class CinnabarClient implements AutoCloseable {
     }
 
     private static void requireReplicaId(int replicaId) {
-        ClientSettings.requireInRange("replicaId", replicaId, Membership.MAX_ENDPOINT_COUNT);
+        if (!ReaderIds.isReader(replicaId)) {
+            ClientSettings.requireInRange("replicaId", replicaId, Membership.MAX_ENDPOINT_COUNT);
+        }
     }
 }

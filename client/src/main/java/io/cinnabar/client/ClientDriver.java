@@ -129,7 +129,8 @@ final class ClientDriver implements Network {
                 Transport.tryExecute(eventLoop, () -> handleClosed(endpoint, connecting.cause()));
                 return;
             }
-            connection.writeFrame(FrameType.HELLO, ClientHello.ACCEPTS_LOAD, hello.encode());
+            connection.writeFrame(
+                    FrameType.HELLO, ClientHello.ACCEPTS_LOAD | ClientHello.ACCEPTS_READERS, hello.encode());
             connection.whenClosed(() -> handleClosed(endpoint, connection.getCloseCause()));
         });
         advance(); // Connects the endpoints of the name's other addresses.

@@ -4,6 +4,7 @@ import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.transport.Backoff;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.ReplicaLoad;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -57,6 +58,12 @@ final class Endpoint {
 
     /** Whether its replica is in the site of the client. */
     boolean isLocal;
+
+    /** Whether a list of readers gave the address, and not the settings. */
+    boolean isDiscoveredReader;
+
+    /** Whether the latest list of readers lacks this one, so that it is not dialled again. */
+    boolean isRetired;
 
     State state = State.DISCONNECTED;
     long stateEndNanos;
@@ -171,6 +178,15 @@ final class Endpoint {
             return nowNanos - sampleTimeNanos >= maxAgeNanos ? 0 : latencyNanos;
         }
         return 1 + Math.max(latencyNanos, (nowNanos - oldest.sendNanos()) / 2);
+    }
+
+    boolean isReader() {
+        return ReaderIds.isReader(replicaId);
+    }
+
+    /** Returns whether nothing is connected or scheduled, as for a reader before the first read. */
+    boolean isDormant() {
+        return state == State.DISCONNECTED && stateEndNanos == NEVER;
     }
 
     boolean canTake(Batch batch) {

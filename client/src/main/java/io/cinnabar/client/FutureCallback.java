@@ -3,7 +3,7 @@ package io.cinnabar.client;
 import java.util.concurrent.CompletableFuture;
 
 /** A future that is its own callback. */
-final class FutureCallback<R> extends CompletableFuture<R> implements ResultCallback<R> {
+sealed class FutureCallback<R> extends CompletableFuture<R> implements ResultCallback<R> permits VoterCallback {
     @Override
     public void onResult(R result) {
         complete(result);

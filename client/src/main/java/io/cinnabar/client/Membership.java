@@ -7,6 +7,7 @@ import io.cinnabar.protocol.wire.Addresses;
 import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.Welcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,11 +27,17 @@ final class Membership {
     /** The endpoints that further addresses of a name leave for discovered members. */
     private static final int RESERVED_ENDPOINT_COUNT = 16;
 
+    /** The endpoints that readers leave for voters that move. */
+    private static final int VOTER_ENDPOINT_COUNT = 8;
+
     private final ClientSettings settings;
     private final RandomGenerator random;
     private final List<Endpoint> endpoints = new ArrayList<>();
     private UUID clusterId;
     private List<String> members = List.of();
+    private ReaderList readers = ReaderList.EMPTY;
+    private int announcedReaderNumber;
+    private boolean areReadersNeeded;
 
     Membership(ClientSettings settings, RandomGenerator random) {
         this.settings = settings;
@@ -61,6 +68,7 @@ final class Membership {
         }
         recordMembers(welcome.members());
         clusterId = welcome.clusterId();
+        announcedReaderNumber = Math.max(announcedReaderNumber, welcome.lastReaderNumber());
         endpoint.replicaId = welcome.replicaId();
         endpoint.isLocal = !welcome.site().isEmpty() && welcome.site().equals(settings.site());
     }
@@ -83,9 +91,77 @@ final class Membership {
         for (int count = sameName.size();
                 count < addressCount && endpoints.size() < MAX_ENDPOINT_COUNT - RESERVED_ENDPOINT_COUNT;
                 count++) {
-            addEndpoint(endpoint.address).replicaId = members.indexOf(endpoint.address) + 1;
+            Endpoint added = addEndpoint(endpoint.address);
+            added.isDiscoveredReader = endpoint.isDiscoveredReader;
+            added.replicaId = endpoint.isDiscoveredReader ? endpoint.replicaId : members.indexOf(endpoint.address) + 1;
         }
         return sameName.indexOf(endpoint) % addressCount;
+    }
+
+    /** Returns null until the list that a welcome has announced arrives. */
+    @Nullable
+    ReaderList findReaders() {
+        return members.isEmpty() || readers.lastNumber() < announcedReaderNumber ? null : readers;
+    }
+
+    /** Ignores the list of a replica that has not heard of the latest reader yet. */
+    void recordReaders(ReaderList list) {
+        if (list.lastNumber() < readers.lastNumber()) {
+            return;
+        }
+        readers = list;
+        List<String> addresses =
+                list.readers().stream().map(ReaderList.Reader::address).toList();
+        endpoints.forEach(
+                endpoint -> endpoint.isRetired = endpoint.isDiscoveredReader && !addresses.contains(endpoint.address));
+        if (settings.discoverMembers()) {
+            list.readers().forEach(this::learnReader);
+        }
+        if (areReadersNeeded) {
+            connectReaders();
+        }
+    }
+
+    /** Follows each read, so that a client that sends none connects to no reader. */
+    void requireReaders() {
+        if (!areReadersNeeded) {
+            areReadersNeeded = true;
+            connectReaders();
+        }
+    }
+
+    private void connectReaders() {
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.isDormant() && !endpoint.isRetired) {
+                endpoint.stateEndNanos = 0;
+            }
+        }
+    }
+
+    private void learnReader(ReaderList.Reader reader) {
+        List<Endpoint> known = listEndpoints(reader.address());
+        for (Endpoint endpoint : known) {
+            endpoint.replicaId = endpoint.isConnected() ? endpoint.replicaId : reader.id();
+        }
+        if (!known.isEmpty()) {
+            return;
+        }
+        int index = endpoints.stream()
+                .filter(endpoint -> endpoint.isRetired && endpoint.isDormant())
+                .mapToInt(endpoint -> endpoint.index)
+                .findFirst()
+                .orElse(endpoints.size());
+        if (index < MAX_ENDPOINT_COUNT - VOTER_ENDPOINT_COUNT) {
+            Endpoint endpoint = new Endpoint(index, reader.address(), random);
+            endpoint.replicaId = reader.id();
+            endpoint.isDiscoveredReader = true;
+            endpoint.stateEndNanos = Endpoint.NEVER;
+            if (index == endpoints.size()) {
+                endpoints.add(endpoint);
+            } else {
+                endpoints.set(index, endpoint);
+            }
+        }
     }
 
     @Nullable
@@ -110,6 +186,9 @@ final class Membership {
     Failure findPermanentFailure() {
         Failure permanent = null;
         for (Endpoint endpoint : endpoints) {
+            if (endpoint.isDiscoveredReader) {
+                continue;
+            }
             if (endpoint.failure == null) {
                 return null;
             } else if (endpoint.failure.reason() != Reason.UNAVAILABLE) {
@@ -121,6 +200,7 @@ final class Membership {
 
     String describeEndpoints() {
         return endpoints.stream()
+                .filter(endpoint -> !endpoint.isDiscoveredReader)
                 .map(endpoint -> endpoint.failure != null
                         ? endpoint.failure.detail()
                         : endpoint.address + (endpoint.state == State.CONNECTING ? ": connecting" : ": connected"))
@@ -131,7 +211,14 @@ final class Membership {
     private void learnMember(int replicaId, String address) {
         List<Endpoint> known = listEndpoints(address);
         // The address of a lost machine may since have been given to another replica.
-        known.stream().filter(endpoint -> !endpoint.isConnected()).forEach(endpoint -> endpoint.replicaId = replicaId);
+        for (Endpoint endpoint : known) {
+            if (!endpoint.isConnected()) {
+                endpoint.replicaId = replicaId;
+                endpoint.isDiscoveredReader = false;
+                endpoint.isRetired = false;
+                endpoint.stateEndNanos = endpoint.isDormant() ? 0 : endpoint.stateEndNanos;
+            }
+        }
         if (known.isEmpty() && settings.discoverMembers() && endpoints.size() < MAX_ENDPOINT_COUNT) {
             addEndpoint(address).replicaId = replicaId;
         }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Picks the replica for a batch: normally the leader, which saves a round trip. A high log rate or many active clients
  * would congest its network, and with it every commit and heartbeat. The client then uses the fastest followers, or
  * keeps to one of its own, respectively. A client with a site chooses only among the replicas of
- * that site, unless they cannot take the batch or stall. See journal/write-path.md. Confined to the client's I/O thread.
+ * that site, unless they cannot take the batch or stall. Reads go to readers, if there are any. See journal/write-path.md. Confined to the client's I/O thread.
  */
 final class ReplicaSelector {
     /** The active clients in the whole cluster from which they avoid the leader. */
@@ -28,12 +28,16 @@ final class ReplicaSelector {
 
     private static final double AVOIDED_LEADER_COST_FACTOR = 3;
 
+    /** A read leaves the voters to their commands unless the best reader is this much slower. */
+    private static final double VOTER_COST_FACTOR = 8;
+
     /** While the leader is preferred, measuring the followers more often would put their latency into p99. */
     private static final long MAX_FOLLOWER_LATENCY_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final List<Endpoint> endpoints;
     private final Comparator<Endpoint> affinityOrder;
     private int rotationIndex;
+    private int readerRotationIndex;
     private long spreadEndNanos;
 
     /** Clients with the same {@code affinitySeed} prefer the same followers. {@code endpoints} may grow. */
@@ -48,6 +52,7 @@ final class ReplicaSelector {
                 .thenComparingLong(endpoint -> ranksByReplicaId[endpoint.replicaId % ranksByReplicaId.length]);
         // A random start keeps clients that each send one request from all choosing the same replica.
         rotationIndex = random.nextInt(Membership.MAX_ENDPOINT_COUNT);
+        readerRotationIndex = rotationIndex;
     }
 
     /** Takes the load of a replica that has just answered; that of an unused replica may be outdated. */
@@ -64,7 +69,37 @@ final class ReplicaSelector {
 
     @Nullable
     Endpoint chooseEndpoint(Batch batch, long nowNanos) {
-        return isSpreading(nowNanos) ? chooseByAffinity(batch, nowNanos) : chooseByCost(batch, nowNanos);
+        Endpoint voter = isSpreading(nowNanos) ? chooseByAffinity(batch, nowNanos) : chooseByCost(batch, nowNanos);
+        Endpoint reader = chooseReader(batch, nowNanos);
+        if (reader == null || voter == null) {
+            return reader == null ? voter : reader;
+        }
+        boolean isCostDecisive = voter.isLocal == reader.isLocal || (reader.isLocal && reader.isStalled(nowNanos));
+        boolean isVoterBetter = isCostDecisive
+                ? VOTER_COST_FACTOR * voter.estimateCost(nowNanos) < reader.estimateCost(nowNanos)
+                : voter.isLocal;
+        return isVoterBetter ? voter : reader;
+    }
+
+    /** Returns the reader of the least cost, of this site if one is not stalled. Those of equal cost take turns. */
+    private @Nullable Endpoint chooseReader(Batch batch, long nowNanos) {
+        Endpoint best = null;
+        double bestCost = Double.POSITIVE_INFINITY;
+        boolean isBestLocal = false;
+        for (int step = 1; step <= endpoints.size(); step++) {
+            Endpoint endpoint = endpoints.get((readerRotationIndex + step) % endpoints.size());
+            if (endpoint.isReader() && endpoint.canTake(batch) && batch.canUseReader()) {
+                double cost = endpoint.estimateCost(nowNanos);
+                boolean isLocal = endpoint.isLocal && !endpoint.isStalled(nowNanos);
+                if (isLocal == isBestLocal ? cost < bestCost : isLocal) {
+                    best = endpoint;
+                    bestCost = cost;
+                    isBestLocal = isLocal;
+                }
+            }
+        }
+        readerRotationIndex = best == null ? readerRotationIndex : best.index;
+        return best;
     }
 
     /**
@@ -72,7 +107,9 @@ final class ReplicaSelector {
      * be faster. Such a batch should be small, since it may take long.
      */
     int countDueProbes(Batch batch, long nowNanos) {
-        if (isSpreading(nowNanos)) {
+        if (isSpreading(nowNanos)
+                || endpoints.stream()
+                        .anyMatch(endpoint -> endpoint.isReader() && endpoint.canTake(batch) && batch.canUseReader())) {
             return 0;
         }
         boolean isLocalOnly = hasLocalEndpoint(batch, nowNanos);
@@ -110,7 +147,7 @@ final class ReplicaSelector {
 
     private boolean hasLocalEndpoint(Batch batch, long nowNanos) {
         for (Endpoint endpoint : endpoints) {
-            if (endpoint.isLocal && endpoint.canTake(batch) && !endpoint.isStalled(nowNanos)) {
+            if (isCandidate(endpoint, batch, true) && !endpoint.isStalled(nowNanos)) {
                 return true;
             }
         }
@@ -118,7 +155,7 @@ final class ReplicaSelector {
     }
 
     private static boolean isCandidate(Endpoint endpoint, Batch batch, boolean isLocalOnly) {
-        return (endpoint.isLocal || !isLocalOnly) && endpoint.canTake(batch);
+        return !endpoint.isReader() && (endpoint.isLocal || !isLocalOnly) && endpoint.canTake(batch);
     }
 
     /** During a stall the backlog is spread, since each replica admits only so much of it. */
@@ -168,6 +205,7 @@ final class ReplicaSelector {
         Endpoint best = null;
         for (Endpoint endpoint : endpoints) {
             if (endpoint != excluded
+                    && !endpoint.isReader()
                     && endpoint.isWorking()
                     && !endpoint.isPausedFor(batch)
                     && !endpoint.hasAttemptOf(batch)

@@ -9,6 +9,7 @@ import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.ReaderList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -104,6 +105,10 @@ final class RequestQueue {
         request.encode(payload);
         boolean changesState = request.action() != AdminRequest.Action.GET_STATUS;
         addSealed(new Batch(FrameType.ADMIN, changesState, replicaId, payload.finish(), callback), callback);
+    }
+
+    void addReadersRequest(ResultCallback<ReaderList> callback) {
+        addSealed(new Batch(FrameType.READERS, false, Batch.ANY_REPLICA, new byte[0], callback), callback);
     }
 
     /** Adds a request that the handshake of any replica answers. */

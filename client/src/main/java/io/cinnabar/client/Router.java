@@ -10,6 +10,8 @@ import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.ReaderIds;
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
@@ -68,6 +70,9 @@ final class Router {
     }
 
     void submit(Batch batch, long nowNanos) {
+        if (batch.canUseReader()) {
+            membership.requireReaders();
+        }
         if (batch.needsDeadlines() && !batch.isPinned() && !logClock.isRecent(nowNanos)) {
             // The batch waits for the first pong, which has the log time.
             membership.getEndpoints().stream()
@@ -106,6 +111,10 @@ final class Router {
         switch (type) {
             case WELCOME -> handleWelcome(endpoint, Welcome.decode(payload), nowNanos);
             case PONG -> handleServingState(endpoint, ServingState.decode(new ByteReader(payload)), nowNanos);
+            case READERS -> {
+                membership.recordReaders(ReaderList.decode(payload));
+                resumeAwaitingHandshake(nowNanos);
+            }
             case LOAD -> endpoint.load = ReplicaLoad.decode(payload);
             case MEMBERS -> membership.recordMembers(new ByteReader(payload).readList(ByteReader::readString));
             default -> {
@@ -224,7 +233,7 @@ final class Router {
 
     private void start(Batch batch, long nowNanos) {
         unfinished.add(batch);
-        if (!batch.isPinned() && batch.type != FrameType.HELLO) {
+        if (!batch.isPinned() && batch.type != FrameType.HELLO && batch.type != FrameType.READERS) {
             awaitingReplica.add(batch);
         } else {
             awaitingHandshake.add(batch);
@@ -265,7 +274,8 @@ final class Router {
                 endpoint.shrinkWindow();
             }
             // Pinned batches keep arriving at a replica that lags, so their refusals say nothing about the others.
-            if (endpoint.isOverloaded && !batch.isPinned()) {
+            // Neither do those of a reader.
+            if (endpoint.isOverloaded && !batch.isPinned() && !endpoint.isReader()) {
                 congestionWindow.recordOverload(sumInFlightBytes(), nowNanos);
             }
             if (refusal == Refusal.DISK_FULL) {
@@ -303,7 +313,9 @@ final class Router {
         congestionWindow.recordResults(attempt.batch().payload.length);
         attemptTimeout.recordLatency(latencyNanos);
         pacer.recordResults(latencyNanos, endpoint.load.activeClientCount());
-        selector.recordLoad(endpoint.load, membership.getMembers().size(), nowNanos);
+        if (!endpoint.isReader()) {
+            selector.recordLoad(endpoint.load, membership.getMembers().size(), nowNanos);
+        }
         if (showsBacklogProgress(attempt.batch())) {
             backlogLimit.recordResults(attempt.batch().getCount(), hasBacklog, nowNanos);
             queue.setMaxInFlightCount(backlogLimit.getCount());
@@ -312,7 +324,9 @@ final class Router {
 
     /** While every replica is silent or not serving, batches wait for an outage to end, even if late results arrive. */
     private boolean isWaitingForCapacity() {
-        return !awaitingReplica.isEmpty() && membership.getEndpoints().stream().anyMatch(Endpoint::isResponsive);
+        return !awaitingReplica.isEmpty()
+                && membership.getEndpoints().stream()
+                        .anyMatch(endpoint -> endpoint.isResponsive() && !endpoint.isReader());
     }
 
     /** Pinned batches bypass the backlog, and reads can succeed during an outage in which no command commits. */
@@ -403,7 +417,9 @@ final class Router {
     private void handleStateEnd(Endpoint endpoint, long nowNanos) {
         switch (endpoint.state) {
             case DISCONNECTED -> {
-                if (membership.findConnected(endpoint.replicaId) == null) {
+                if (endpoint.isRetired) {
+                    endpoint.enterState(State.DISCONNECTED, Endpoint.NEVER);
+                } else if (membership.findConnected(endpoint.replicaId) == null) {
                     connect(endpoint, nowNanos);
                 } else {
                     endpoint.backOff(State.DISCONNECTED, nowNanos);
@@ -416,11 +432,11 @@ final class Router {
         }
     }
 
-    /** Leaves out a silent replica, whose attempts must not hold back those to the others. */
+    /** Leaves out readers and silent replicas, whose attempts must not hold back those to the others. */
     private long sumInFlightBytes() {
         long byteCount = 0;
         for (Endpoint endpoint : membership.getEndpoints()) {
-            byteCount += endpoint.isResponsive() ? endpoint.getInFlightBytes() : 0;
+            byteCount += endpoint.isResponsive() && !endpoint.isReader() ? endpoint.getInFlightBytes() : 0;
         }
         return byteCount;
     }
@@ -450,13 +466,24 @@ final class Router {
         if (batch.isPinned()) {
             sendPinned(batch, nowNanos);
         } else if (!membership.getMembers().isEmpty()) {
-            finish(batch);
-            batch.completeWithValue(membership.getMembers());
+            Object value = batch.type == FrameType.READERS ? membership.findReaders() : membership.getMembers();
+            if (value != null) {
+                finish(batch);
+                batch.completeWithValue(value);
+            }
         }
     }
 
     /** Sends or fails {@code batch}, unless a connection attempt that may reach its replica is under way. */
     private void sendPinned(Batch batch, long nowNanos) {
+        if (ReaderIds.isReader(batch.pinnedReplicaId)) {
+            membership.listCandidates(batch.pinnedReplicaId).stream()
+                    .filter(candidate -> candidate.isDormant() && candidate.failure == null)
+                    .forEach(candidate -> connect(candidate, nowNanos));
+            if (!membership.getMembers().isEmpty() && membership.findReaders() == null) {
+                return;
+            }
+        }
         Endpoint connected = membership.findConnected(batch.pinnedReplicaId);
         if (connected != null && batch.needsDeadlines() && !logClock.isKnown()) {
             fail(batch, new Failure(Reason.UNAVAILABLE, connected.address + " is not serving"));

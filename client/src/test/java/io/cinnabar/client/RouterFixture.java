@@ -9,12 +9,15 @@ import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.ReaderIds;
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.protocol.wire.ServingState;
 import io.cinnabar.protocol.wire.Welcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -114,7 +117,7 @@ final class RouterFixture implements Network {
             if (endpoint.state == Endpoint.State.CONNECTING) {
                 Welcome welcome = new Welcome(
                         new UUID(1, 1),
-                        endpoint.index + 1,
+                        endpoint.isReader() ? endpoint.replicaId : endpoint.index + 1,
                         Role.ADMIN,
                         serving,
                         MEMBERS,
@@ -245,6 +248,24 @@ final class RouterFixture implements Network {
             byte[] payload = new ReplicaLoad(isLeader, activeClientCount, isLeader && isLogRateHigh).encode();
             router.handleFrame(endpoint, FrameType.LOAD, 0, payload, nowNanos);
         }
+    }
+
+    /** Announces the readers with these numbers. */
+    void announceReaders(int... numbers) {
+        List<ReaderList.Reader> readers = Arrays.stream(numbers)
+                .mapToObj(number -> new ReaderList.Reader(ReaderIds.toMemberId(number), "reader:" + number, ""))
+                .toList();
+        router.handleFrame(
+                endpoints.get(0),
+                FrameType.READERS,
+                0,
+                new ReaderList(Arrays.stream(numbers).max().orElseThrow(), readers).encode(),
+                nowNanos);
+        advance();
+    }
+
+    List<Endpoint> listDialledReaders() {
+        return endpoints.stream().filter(Endpoint::isReader).toList();
     }
 
     long getLingerMillis(long clockMillis) {

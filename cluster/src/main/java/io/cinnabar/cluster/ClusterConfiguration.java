@@ -26,13 +26,7 @@ public record ClusterConfiguration(UUID clusterId, List<ReplicaAddress> addresse
     /** Refuses replicas that could not all listen. Only new addresses are checked, so a running cluster still starts. */
     public void requireDisjointPorts() {
         for (int index = 0; index < addresses.size(); index++) {
-            for (ReplicaAddress other : addresses.subList(0, index)) {
-                if (other.overlaps(addresses.get(index))) {
-                    throw new IllegalArgumentException(
-                            "the ports of address=%s and address=%s overlap: each replica uses %d consecutive ports"
-                                    .formatted(other, addresses.get(index), ReplicaAddress.PORT_COUNT));
-                }
-            }
+            addresses.subList(0, index).forEach(addresses.get(index)::requireDisjointPorts);
         }
     }
 

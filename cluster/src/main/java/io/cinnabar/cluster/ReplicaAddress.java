@@ -26,8 +26,16 @@ public record ReplicaAddress(String host, int port) {
         return parse(hasPort ? text : text.strip() + ":" + defaultPort);
     }
 
+    public void requireDisjointPorts(ReplicaAddress other) {
+        if (overlaps(other)) {
+            throw new IllegalArgumentException(
+                    "the ports of address=%s and address=%s overlap: each replica uses %d consecutive ports"
+                            .formatted(other, this, PORT_COUNT));
+        }
+    }
+
     /** Returns whether both use a port of one host. It looks up no name, since the machines may not exist yet. */
-    boolean overlaps(ReplicaAddress other) {
+    private boolean overlaps(ReplicaAddress other) {
         return normalizeHost().equals(other.normalizeHost()) && Math.abs(port - other.port) < PORT_COUNT;
     }
 

@@ -31,7 +31,7 @@ final class LogTail {
         }
     }
 
-    private final RaftOutput output;
+    private final LogOutput output;
     private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
 
     // Ring buffers addressed by log index. endOffsets is the running sum of entry bytes, and also covers baseIndex.
@@ -58,7 +58,7 @@ final class LogTail {
     /** The write that marks the gap. It does not exist yet while {@link #isResetPending}. */
     private long skipSequence;
 
-    LogTail(RestartState state, RaftOutput output) {
+    LogTail(RestartState state, LogOutput output) {
         this.output = output;
         reset(state.baseIndex(), state.baseTerm(), state.baseLogTime());
         isResetPending = false;

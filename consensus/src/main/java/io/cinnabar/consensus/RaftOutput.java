@@ -1,33 +1,9 @@
 package io.cinnabar.consensus;
 
-import io.cinnabar.storage.LogEntry;
-import io.cinnabar.storage.SkipPoint;
-import java.util.List;
-
 /** The effects of {@link Raft}. Called on its thread; an implementation must not call back into it synchronously. */
-public interface RaftOutput {
+public interface RaftOutput extends LogOutput {
     /** Sends a message, which may be lost, delayed, reordered or duplicated. */
     void send(int to, RaftMessage message);
-
-    /**
-     * Writes consecutive entries after all earlier log operations, and later calls {@link Raft#onLogSynced}. A first
-     * index at or below the log's last index truncates the log.
-     *
-     * @param commitIndex the index to record with the entries; it covers only entries that are already durable
-     */
-    void appendToLog(long sequence, List<LogEntry> entries, long commitIndex);
-
-    /** Empties the log, so that it continues after ({@code index}, {@code term}); then {@link Raft#onLogSynced}. */
-    void resetLog(long sequence, long index, long term);
-
-    /**
-     * Atomically empties the log and marks a gap that ends at {@code point}, after which the log continues; then {@link
-     * Raft#onLogSynced}. The mark must return as {@link RestartState#gapEnd} until a checkpoint reaches the point.
-     */
-    void skipLog(long sequence, SkipPoint point);
-
-    /** Removes the mark of {@link #skipLog}, after all earlier log operations. */
-    void closeLogGap();
 
     /** Atomically replaces the metadata, and later calls {@link Raft#onMetadataSynced}. One write is open at most. */
     void saveMetadata(long sequence, byte[] metadata);

@@ -21,11 +21,17 @@ public enum Refusal {
     /** The state is at its memory limit. Every replica refuses this command, but may accept others. */
     MEMORY_FULL,
     /** The wall clocks disagree about the length of an outage, so the leader cannot tell what has expired. */
-    CLOCK_UNSYNCHRONIZED;
+    CLOCK_UNSYNCHRONIZED,
+    /** The replica is a reader, and only a voter handles commands, the change feed and archives. */
+    READ_ONLY;
 
     /** Returns the constant that a {@code REFUSED} frame carries, since a client fails on an unknown ordinal. */
     public Refusal getWireValue() {
-        return this == CLOCK_UNSYNCHRONIZED ? NO_LEADER : this;
+        return switch (this) {
+            case CLOCK_UNSYNCHRONIZED -> NO_LEADER;
+            case READ_ONLY -> RECOVERING;
+            default -> this;
+        };
     }
 
     /** Returns whether this attempt certainly was not applied. */

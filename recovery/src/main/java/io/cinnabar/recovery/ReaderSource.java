@@ -59,7 +59,7 @@ public final class ReaderSource {
     }
 
     /** Call it right after the engine has been given a {@code SNAPSHOT} entry. */
-    void onSnapshotMarker(LogEntry entry) {
+    public void onSnapshotMarker(LogEntry entry) {
         leases.handleMarker(entry, requestNanosByReaderId::containsKey);
     }
 

@@ -5,6 +5,7 @@ import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.consensus.ReadIndexSource;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.recovery.ReaderSource;
+import io.cinnabar.replica.reader.ReaderRoster;
 import java.util.List;
 import java.util.Set;
 
@@ -28,6 +29,9 @@ public interface ReaderHost {
     ReaderSource createReaderSource(PeerTransport transport);
 
     List<StateDigest> listDigests();
+
+    /** Sets what clients and monitors are told of the readers. */
+    void setRoster(ReaderRoster roster);
 
     /** Returns the ids of the forced votes that any voter has used. Each may have discarded committed entries. */
     Set<Long> getForceIds();

@@ -8,11 +8,14 @@ import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.AdminRequest.Action;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.recovery.Recovery;
 import io.cinnabar.replica.maintenance.DiskAdmission;
 import io.cinnabar.replica.maintenance.Maintenance;
 import io.cinnabar.replica.maintenance.MemoryLimit;
 import io.cinnabar.replica.maintenance.MemoryPressure;
+import io.cinnabar.replica.reader.ReaderRoster;
+import io.cinnabar.replica.reader.ReaderView;
 import io.cinnabar.replica.request.CommandPipeline;
 import io.cinnabar.replica.request.LatencyMonitor;
 import io.cinnabar.replica.request.ProposalRouter;
@@ -38,6 +41,7 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
 import io.cinnabar.storage.file.UnreadableFileException;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -85,6 +89,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
     private final Recovery recovery;
     private final long startMillis;
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
+    private volatile ReaderRoster readerRoster = ReaderRoster.EMPTY;
     private volatile long logTime;
     private volatile boolean isIdle;
     private volatile boolean isYieldingToPeer;
@@ -167,14 +172,19 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         Replica replica = new Replica(environment, settings, storage, observer);
         replica.registerComponents();
         replica.registry.setReaderHost(new VoterReaderHost(
-                replica.raftEffects, replica.log, replica.recoveryDriver, replica.state, replica.latencyMonitor));
+                replica.raftEffects,
+                replica.log,
+                replica.recoveryDriver,
+                replica.state,
+                replica.latencyMonitor,
+                roster -> replica.readerRoster = roster));
         components.accept(replica.registry);
         replica.maintenance.getDiskMonitor().measureInitialSpace();
         replica.state.preloadCheckpoint();
         replica.core.execute(() -> {
             replica.tickRaft(environment.getNanos());
 
-            if (replica.raft.isAwaitingRepair() || replica.isCheckpointLost()) {
+            if (replica.raft.isAwaitingRepair() || storage.isCheckpointLost(replica.raft.getGapIndex())) {
                 replica.recovery.startRepair();
             }
         });
@@ -273,6 +283,16 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
     @Override
     public String getSiteName() {
         return environment.site().name();
+    }
+
+    @Override
+    public ReaderList getReaders() {
+        return readerRoster.list();
+    }
+
+    @Override
+    public List<ReaderView> listReaderViews() {
+        return readerRoster.views();
     }
 
     @Override
@@ -486,13 +506,6 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
                 recovery.getReadiness(),
                 applier.hasLargeBacklog(),
                 state.needsDetailsRepair());
-    }
-
-    /** Returns whether the log starts after the first entry, and neither a checkpoint nor a gap accounts for that. */
-    private boolean isCheckpointLost() {
-        return storage.checkpoints().getPoint().index() == 0
-                && !raft.hasGap()
-                && storage.log().getFirstIndex() > 1;
     }
 
     /** An I/O error may end, and may have hit a majority, so the replica keeps its log and its vote. */

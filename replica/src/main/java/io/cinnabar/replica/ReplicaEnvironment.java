@@ -61,6 +61,22 @@ public record ReplicaEnvironment(
                 CurrentMembership.createInitial(identity.replicaId(), identity.replicaCount()));
     }
 
+    public ReplicaEnvironment withTransport(PeerTransport newTransport) {
+        return new ReplicaEnvironment(
+                identity,
+                site,
+                stateMachines,
+                fileSystem,
+                newTransport,
+                executors,
+                nanoClock,
+                wallClock,
+                uptimeMillis,
+                incarnation,
+                version,
+                membership);
+    }
+
     public int getReplicaId() {
         return identity.replicaId();
     }

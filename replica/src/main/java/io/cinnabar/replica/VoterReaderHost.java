@@ -5,10 +5,12 @@ import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.consensus.ReadIndexSource;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.recovery.ReaderSource;
+import io.cinnabar.replica.reader.ReaderRoster;
 import io.cinnabar.replica.request.LatencyMonitor;
 import io.cinnabar.replica.state.StateHolder;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** The parts of a {@link Replica} that serve its readers. */
 record VoterReaderHost(
@@ -16,7 +18,8 @@ record VoterReaderHost(
         VoterLog log,
         RecoveryDriver recovery,
         StateHolder state,
-        LatencyMonitor latencyMonitor)
+        LatencyMonitor latencyMonitor,
+        Consumer<ReaderRoster> rosterListener)
         implements ReaderHost {
     @Override
     public CommittedLog getCommittedLog() {
@@ -41,6 +44,11 @@ record VoterReaderHost(
     @Override
     public List<StateDigest> listDigests() {
         return state.getDigestMonitor().getLocalDigests();
+    }
+
+    @Override
+    public void setRoster(ReaderRoster roster) {
+        rosterListener.accept(roster);
     }
 
     @Override

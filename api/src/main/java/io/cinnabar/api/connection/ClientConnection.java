@@ -13,6 +13,8 @@ import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.ReaderIds;
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.protocol.wire.ServingState;
@@ -55,6 +57,8 @@ final class ClientConnection extends FramedConnection {
     private @Nullable Session session;
     private List<String> announcedMembers = List.of();
     private boolean acceptsLoad;
+    private boolean acceptsReaders;
+    private ReaderList announcedReaders = ReaderList.EMPTY;
     private ReplicaLoad announcedLoad = ReplicaLoad.IDLE_FOLLOWER;
     private long lastRequestNanos = acceptNanos;
     private int inFlightCount;
@@ -100,6 +104,8 @@ final class ClientConnection extends FramedConnection {
         } else if (current == null) {
             handleHello(ClientHello.decode(payload));
             acceptsLoad = (frameId & ClientHello.ACCEPTS_LOAD) != 0;
+            acceptsReaders = (frameId & ClientHello.ACCEPTS_READERS) != 0;
+            announceReaders(context.handler().getReaders());
             return;
         }
         Session refreshed = refreshSession(current);
@@ -114,11 +120,15 @@ final class ClientConnection extends FramedConnection {
 
     private byte[] createTokenCheckResponse(ByteReader request) {
         ByteWriter response = new ByteWriter()
-                .writeByte(context.replicaId())
+                .writeByte(ReaderIds.toShortId(context.replicaId()))
                 .writeBoolean(context.security().getAuthenticator().acceptsHash(request.readString()));
         if (request.getRemaining() > 0 && request.readBoolean()) {
             response.writeByte(context.addresses().get().size())
                     .writeLong(context.security().getGeneration());
+        }
+        if (request.getRemaining() > 0 && request.readBoolean()) {
+            response.writeInt(context.replicaId())
+                    .writeSizedBytes(context.handler().getReaders().encode());
         }
         return response.finish();
     }
@@ -139,6 +149,14 @@ final class ClientConnection extends FramedConnection {
             announcedMembers = members;
             ByteWriter payload = new ByteWriter().writeList(members, (member, target) -> target.writeString(member));
             writeFrame(FrameType.MEMBERS, 0, payload.finish());
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A replica keeps one object until its readers change.
+    void announceReaders(ReaderList readers) {
+        if (acceptsReaders && readers != announcedReaders && readers.lastNumber() > 0) {
+            announcedReaders = readers;
+            writeFrame(FrameType.READERS, 0, readers.encode());
         }
     }
 
@@ -193,7 +211,8 @@ final class ClientConnection extends FramedConnection {
                 established.role(),
                 getServingState(),
                 announcedMembers,
-                context.handler().getSiteName());
+                context.handler().getSiteName(),
+                context.handler().getReaders().lastNumber());
         writeFrame(FrameType.WELCOME, 0, welcome.encode());
     }
 
@@ -259,6 +278,13 @@ final class ClientConnection extends FramedConnection {
             String message = "replicaId=%d is outside 0..%d"
                     .formatted(request.argument(), context.listMembers().size());
             sendInvalid(frameId, List.of(new InvalidRequest(0, Refusal.MALFORMED, message)));
+        } else if (request.action() == AdminRequest.Action.REMOVE_READER && !ReaderIds.isReader(request.argument())) {
+            sendInvalid(
+                    frameId,
+                    List.of(new InvalidRequest(
+                            0,
+                            Refusal.MALFORMED,
+                            "memberId=%d is not that of a reader".formatted(request.argument()))));
         } else if (adminRequestCount > 0 && !supervisor.hasCapacityForAdminRequest()) {
             // A connection's first request is always admitted, so that a burst of others cannot keep an operator out.
             writeFrame(

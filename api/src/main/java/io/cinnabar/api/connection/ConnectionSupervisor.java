@@ -1,5 +1,6 @@
 package io.cinnabar.api.connection;
 
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
@@ -144,9 +145,11 @@ final class ConnectionSupervisor {
                 context.activeClientCount().get(),
                 context.handler().isLogRateHigh());
         List<String> members = context.listMembers();
+        ReaderList readers = context.handler().getReaders();
         for (ClientConnection connection : connections) {
             connection.checkHealth(nowNanos);
             connection.announceMembers(members);
+            connection.announceReaders(readers);
             connection.announceLeadership();
         }
         enforceMemoryLimit();

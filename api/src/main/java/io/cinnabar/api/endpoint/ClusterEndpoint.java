@@ -1,5 +1,7 @@
 package io.cinnabar.api.endpoint;
 
+import io.cinnabar.api.http.ProblemException;
+import io.cinnabar.api.http.ProblemType;
 import io.cinnabar.api.http.Response;
 import io.cinnabar.api.http.Route;
 import io.cinnabar.api.metrics.ReplicaMonitor;
@@ -13,7 +15,11 @@ import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureLookup;
+import io.cinnabar.protocol.wire.ReaderIds;
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.replica.reader.ReaderState;
+import io.cinnabar.replica.reader.ReaderView;
 import io.cinnabar.replica.status.LatencyHistogram;
 import io.cinnabar.replica.status.ReplicaDiagnostics;
 import java.time.LocalDate;
@@ -47,6 +53,7 @@ final class ClusterEndpoint {
             int completeCount,
             int failureTolerance,
             List<Member> replicas,
+            List<Reader> readers,
             List<HotTrain> hotTrains,
             List<Double> latencyBoundsSeconds) {}
 
@@ -59,6 +66,35 @@ final class ClusterEndpoint {
             @Nullable List<Long> commandCounts,
             @Nullable List<Long> readCounts,
             byte @Nullable [] segmentMap) {}
+
+    /** The nullable components after {@code site} are absent while the reader is silent. */
+    record Reader(
+            String name,
+            String address,
+            @Nullable String site,
+            boolean serving,
+            @Nullable Boolean complete,
+            @Nullable Long appliedIndex,
+            @Nullable String publisher,
+            @Nullable Long readCount) {
+        static Reader from(ReaderView view) {
+            ReaderList.Reader reader = view.reader();
+            String name = ReaderIds.formatName(reader.id());
+            String site = reader.site().isEmpty() ? null : reader.site();
+            ReaderState state = view.state();
+            return state == null
+                    ? new Reader(name, reader.address(), site, false, null, null, null, null)
+                    : new Reader(
+                            name,
+                            reader.address(),
+                            site,
+                            state.isServing(),
+                            state.isComplete(),
+                            state.appliedIndex(),
+                            state.publisherId() == 0 ? null : ReaderIds.formatName(state.publisherId()),
+                            state.readCount());
+        }
+    }
 
     record HotTrain(String train, LocalDate date, double share) {}
 
@@ -88,6 +124,13 @@ final class ClusterEndpoint {
     }
 
     Route createRoute() {
+        if (ReaderIds.isReader(replicaId)) {
+            return new Route(
+                    "GET",
+                    "/v1/cluster",
+                    Role.READ,
+                    _ -> CompletableFuture.failedFuture(new ProblemException(ProblemType.READ_ONLY)));
+        }
         SharedCall<Report> sharedReport = monitor.shareCall(this::renderReport);
         return new Route(
                 "GET",
@@ -144,6 +187,7 @@ final class ClusterEndpoint {
                 IntStream.rangeClosed(1, cluster.getReplicaCount())
                         .mapToObj(memberId -> describeMember(memberId, reports.get(memberId)))
                         .toList(),
+                monitor.listReaderViews().stream().map(Reader::from).toList(),
                 hotTrains,
                 LATENCY_BOUNDS);
     }

@@ -40,6 +40,7 @@ public final class HttpApi implements AutoCloseable {
     private final HttpServer server;
     private final List<Route> routes = new ArrayList<>();
 
+    /** Listens on the HTTP port. A reader has no {@code feed}. */
     public HttpApi(
             ClusterConfiguration cluster,
             int replicaId,
@@ -48,7 +49,7 @@ public final class HttpApi implements AutoCloseable {
             ServerSecurity security,
             ReplicaMonitor monitor,
             LongSupplier droppedLogEventCount,
-            ChangeFeed feed,
+            @Nullable ChangeFeed feed,
             HttpSettings settings)
             throws IOException {
         server = new HttpServer(listenAddress, security, settings);
@@ -65,15 +66,18 @@ public final class HttpApi implements AutoCloseable {
             ReplicaMetrics metrics = new ReplicaMetrics(monitor, cluster.getReplicaCount());
             metrics.registerCounter(
                     "log_events_dropped_total", "Log events that standard error did not take.", droppedLogEventCount);
-            metrics.registerGauge("feed_bytes", "Size of the change feed's files.", () -> (double) feed.getDiskBytes());
-            metrics.registerGauge(
-                    "feed_oldest_time_seconds",
-                    "Log time at which the oldest file of the change feed starts.",
-                    () -> feed.getOldestLogTime() / 1000.0);
-            metrics.registerCounter(
-                    "feed_dropped_bytes_total",
-                    "Events that retention or a lack of space has dropped.",
-                    feed::getDroppedBytes);
+            if (feed != null) {
+                metrics.registerGauge(
+                        "feed_bytes", "Size of the change feed's files.", () -> (double) feed.getDiskBytes());
+                metrics.registerGauge(
+                        "feed_oldest_time_seconds",
+                        "Log time at which the oldest file of the change feed starts.",
+                        () -> feed.getOldestLogTime() / 1000.0);
+                metrics.registerCounter(
+                        "feed_dropped_bytes_total",
+                        "Events that retention or a lack of space has dropped.",
+                        feed::getDroppedBytes);
+            }
             metrics.registerGauge("http_connections", "Open HTTP connections.", server::getConnectionCount);
             metrics.registerGauge(
                     "http_buffered_bytes", "Memory of large HTTP bodies.", () -> (double) server.getBufferedBytes());

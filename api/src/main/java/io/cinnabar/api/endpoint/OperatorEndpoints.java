@@ -100,6 +100,7 @@ final class OperatorEndpoints {
     }
 
     private static Response checkSales(ReplicaStatus status) {
+        requireVoter(status);
         SalesState sales = status.health().sales();
         if (sales != SalesState.RUNNING) {
             throw new ProblemException(ProblemType.from(sales));
@@ -126,7 +127,14 @@ final class OperatorEndpoints {
     }
 
     private CompletableFuture<Response> administer(Request request, AdminRequest action) {
-        return awaitCore(request, submitAction(action).thenApply(status -> formatStatus(202, status)));
+        return awaitCore(request, submitAction(action).thenApply(status -> formatStatus(202, requireVoter(status))));
+    }
+
+    private static ReplicaStatus requireVoter(ReplicaStatus status) {
+        if (status.role() == ReplicaStatus.Role.READER) {
+            throw new ProblemException(ProblemType.READ_ONLY);
+        }
+        return status;
     }
 
     private static Response formatStatus(int httpStatus, ReplicaStatus status) {

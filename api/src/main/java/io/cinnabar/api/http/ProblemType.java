@@ -31,6 +31,7 @@ public enum ProblemType {
     CERTIFICATE_EXPIRED(503, "a certificate of the replica has expired"),
     STALLED(503, "no log entry is being committed and applied"),
     CLOCK_UNSYNCHRONIZED(503, "the wall clocks of the replicas disagree"),
+    READ_ONLY(421, "this replica is a reader; send the request to a voter"),
     UNRESPONSIVE(503, "the replica's core thread does not respond"),
     DEADLINE_EXCEEDED(503, "the command reached the log outside its deadline"),
     RESULT_STORE_FULL(503, "the departure cannot store another result until earlier ones expire"),
@@ -53,6 +54,7 @@ public enum ProblemType {
             case DISK_FULL -> DISK_FULL;
             case MEMORY_FULL -> MEMORY_FULL;
             case CLOCK_UNSYNCHRONIZED -> CLOCK_UNSYNCHRONIZED;
+            case READ_ONLY -> READ_ONLY;
             case MALFORMED -> INVALID_REQUEST;
             case FORBIDDEN -> FORBIDDEN;
             case OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;

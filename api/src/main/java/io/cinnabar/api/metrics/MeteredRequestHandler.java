@@ -3,6 +3,7 @@ package io.cinnabar.api.metrics;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.replica.maintenance.MemoryPressure;
 import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.replica.request.RequestHandler;
@@ -124,6 +125,11 @@ public final class MeteredRequestHandler implements RequestHandler {
     @Override
     public String getSiteName() {
         return delegate.getSiteName();
+    }
+
+    @Override
+    public ReaderList getReaders() {
+        return delegate.getReaders();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.replica.maintenance.MemoryPressure;
+import io.cinnabar.replica.reader.ReaderView;
 import io.cinnabar.replica.status.LatencyHistogram;
 import io.cinnabar.replica.status.ReplicaDiagnostics;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -87,7 +88,7 @@ public final class ReplicaMetrics {
     public byte[] formatMetrics(ReplicaDiagnostics diagnostics) {
         List<MetricSnapshot> metrics = new ArrayList<>();
         registry.scrape().forEach(metrics::add);
-        metrics.addAll(listHealthMetrics(diagnostics.status().health()));
+        metrics.addAll(listHealthMetrics(diagnostics.status()));
         metrics.addAll(listConsensusMetrics(diagnostics));
         metrics.addAll(listStateMetrics(diagnostics));
         metrics.addAll(listRequestMetrics());
@@ -100,14 +101,17 @@ public final class ReplicaMetrics {
         return text.toByteArray();
     }
 
-    private static List<MetricSnapshot> listHealthMetrics(ReplicaHealth health) {
+    private static List<MetricSnapshot> listHealthMetrics(ReplicaStatus status) {
+        ReplicaHealth health = status.health();
+        // A reader sells nothing, so it must not silence an alert on the voters' sales.
+        boolean isVoter = status.role() != ReplicaStatus.Role.READER;
         GaugeSnapshot.Builder sales = GaugeSnapshot.builder()
                 .name(PREFIX + "sales_state")
                 .help("1 for the state of sales through this replica, and 0 for the other states.");
         for (SalesState state : EnumSet.complementOf(EnumSet.of(SalesState.UNREACHABLE))) {
             sales.dataPoint(GaugeDataPointSnapshot.builder()
                     .labels(Labels.of("state", state.name().toLowerCase(Locale.ROOT)))
-                    .value(state == health.sales() ? 1 : 0)
+                    .value(isVoter && state == health.sales() ? 1 : 0)
                     .build());
         }
         Instant expiryTime = health.getCertificateExpiryTime();
@@ -137,11 +141,24 @@ public final class ReplicaMetrics {
 
     private List<MetricSnapshot> listConsensusMetrics(ReplicaDiagnostics diagnostics) {
         ReplicaStatus status = diagnostics.status();
+        List<ReaderView> readers = monitor.listReaderViews();
         Map<Labels, LatencyHistogram> roundTrips = new HashMap<>();
         monitor.getRoundTripsByPeerId()
                 .forEach((peerId, histogram) -> roundTrips.put(Labels.of("peer", peerId.toString()), histogram));
         return List.of(
-                createGauge("replicas", "Members of the cluster.", replicaCount),
+                createGauge(
+                        "replicas",
+                        "Voters of the cluster; 0 on a reader.",
+                        status.role() == ReplicaStatus.Role.READER ? 0 : replicaCount),
+                createGauge("readers", "Readers that have started once and are not removed.", readers.size()),
+                createGauge(
+                        "readers_serving",
+                        "Readers that report to this replica that they accept reads.",
+                        readers.stream().filter(ReaderView::isServing).count()),
+                createFlag(
+                        "is_reader",
+                        "Whether the replica is a reader, which never votes.",
+                        status.role() == ReplicaStatus.Role.READER),
                 createFlag("has_leader", "Whether the replica knows a leader.", status.leaderId() != 0),
                 createFlag("is_leader", "Whether the replica leads.", status.role() == ReplicaStatus.Role.LEADER),
                 createFlag("is_serving", "Whether the replica accepts requests.", status.isServing()),

@@ -6,6 +6,7 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.replica.MonitoredReplica;
+import io.cinnabar.replica.reader.ReaderView;
 import io.cinnabar.replica.status.LatencyHistogram;
 import io.cinnabar.replica.status.ReplicaDiagnostics;
 import java.time.Instant;
@@ -71,6 +72,10 @@ public final class ReplicaMonitor {
     /** Returns the handler that front ends must use for their requests to be measured. */
     public MeteredRequestHandler getHandler() {
         return handler;
+    }
+
+    public List<ReaderView> listReaderViews() {
+        return replica.listReaderViews();
     }
 
     /** Concurrent callers share one task of the core thread. */

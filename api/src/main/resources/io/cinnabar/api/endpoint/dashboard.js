@@ -126,6 +126,29 @@ function renderReplicas(cluster, requestRates) {
   }));
 }
 
+/** Returns the reads per second of all readers. A count that has fallen is of a new process. */
+function renderReaders(cluster, earlierCluster, seconds) {
+  const commitIndex = findCommitIndex(cluster);
+  const rates = cluster.readers.map(({ name, read_count }) => {
+    const count = read_count - earlierCluster.readers.find((reader) => reader.name === name)?.read_count;
+    return seconds > 0 && count > 0 ? count / seconds : 0;
+  });
+  getElement('readers-card').hidden = cluster.readers.length === 0;
+  getElement('readers').replaceChildren(...cluster.readers.map((reader, index) => {
+    const isSilent = reader.applied_index === undefined;
+    const state = reader.serving ? ['good', '● serving'] : isSilent ? ['bad', '● unreachable'] : ['warning', '● not serving'];
+    return createElement('tr', '',
+      createElement('td', '', reader.name),
+      createElement('td', '', reader.site ? `${reader.address} (${reader.site})` : reader.address),
+      createElement('td', ...state),
+      createElement('td', '', isSilent ? '–' : reader.complete ? 'complete' : 'incomplete'),
+      createElement('td', '', reader.publisher ?? '–'),
+      createElement('td', 'number', isSilent ? '–' : integerFormat.format(Math.max(0, commitIndex - reader.applied_index))),
+      createElement('td', 'number', isSilent ? '–' : formatRate(rates[index])));
+  }));
+  return sumValues(rates);
+}
+
 /** Returns the text and the graphic of a recovery's current step: loading partitions, and then fetching details or applying the log. */
 function describeProgress({ status, segment_map }, commitIndex) {
   const { route, pending_segment_count, changed_bytes, remainder } = status.recovery;
@@ -200,13 +223,15 @@ function renderCluster(cluster) {
   samples.push({ time, cluster });
   const [earlier] = samples;
   const requestRates = cluster.replicas.map(() => 0);
+  const readerRate = renderReaders(cluster, earlier.cluster, (time - earlier.time) / 1000);
   for (const kind of ['command', 'read']) {
     const counts = cluster.replicas.map(
       (member, index) => subtractCounts(member, earlier.cluster.replicas[index], `${kind}_counts`));
     const rates = cluster.replicas.map(
       (member, index) => computeRate(counts[index], member, earlier.cluster.replicas[index]));
     rates.forEach((rate, index) => { requestRates[index] += rate; });
-    renderTile(`${kind}-rate`, time, samples.length > 1 ? sumValues(rates) : null, formatRate);
+    const totalRate = sumValues(rates) + (kind === 'read' ? readerRate : 0);
+    renderTile(`${kind}-rate`, time, samples.length > 1 ? totalRate : null, formatRate);
     renderTile(`${kind}-p99`, time, computeP99(counts, cluster.latency_bounds_seconds), formatLatency);
   }
   getElement('identity').textContent = `Cluster ${cluster.cluster_id}, seen from replica ${cluster.replica_id}`;
@@ -249,6 +274,10 @@ async function pollCluster() {
       return;
     }
     const body = await response.json();
+    if (response.status === 421) {
+      showError('This replica is a reader. Any voter serves the dashboard.');
+      return;
+    }
     if (!response.ok) {
       throw new Error(body.detail);
     }

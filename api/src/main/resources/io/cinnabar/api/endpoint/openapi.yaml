@@ -1304,7 +1304,7 @@ components:
         - recovery
       properties:
         replica_id: {type: integer}
-        role: {type: string, enum: [FOLLOWER, CANDIDATE, LEADER]}
+        role: {type: string, enum: [FOLLOWER, CANDIDATE, LEADER, READER]}
         term: {$ref: '#/components/schemas/Count'}
         leader_id: {type: integer}
         serving: {type: boolean}
@@ -1376,6 +1376,7 @@ components:
         - complete_count
         - failure_tolerance
         - replicas
+        - readers
         - hot_trains
         - latency_bounds_seconds
       properties:
@@ -1388,8 +1389,23 @@ components:
         complete_count: {$ref: '#/components/schemas/Count'}
         failure_tolerance: {type: integer, description: Voting replicas beyond a majority. Negative without a majority.}
         replicas: {type: array, items: {$ref: '#/components/schemas/Member'}}
+        readers: {type: array, items: {$ref: '#/components/schemas/Reader'}}
         hot_trains: {type: array, items: {$ref: '#/components/schemas/HotTrain'}}
         latency_bounds_seconds: {type: array, items: {type: number}}
+    Reader:
+      description: A reader that is silent has only a name, an address and a site.
+      type: object
+      additionalProperties: false
+      required: [name, address, serving]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        site: {type: string}
+        serving: {type: boolean}
+        complete: {type: boolean}
+        applied_index: {$ref: '#/components/schemas/Count'}
+        publisher: {type: string, description: The member from which it receives the log.}
+        read_count: {$ref: '#/components/schemas/Count'}
     Member:
       description: >-
         A replica that did not answer has only an id and an address. The counts are of its answered requests, for each
@@ -1553,6 +1569,8 @@ components:
           description: "503: no log entry is being committed and applied"
         - const: urn:cinnabar:problem:clock-unsynchronized
           description: "503: the wall clocks of the replicas disagree"
+        - const: urn:cinnabar:problem:read-only
+          description: "421: this replica is a reader; send the request to a voter"
         - const: urn:cinnabar:problem:unresponsive
           description: "503: the replica's core thread does not respond"
         - const: urn:cinnabar:problem:deadline-exceeded

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.cinnabar.cli.support.Table;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.client.admin.MemberStatus;
+import io.cinnabar.client.admin.ReaderAdministrator;
 import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.protocol.admin.ComparableDigests;
 import io.cinnabar.protocol.admin.RecoveryStatus;
@@ -12,14 +13,17 @@ import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.protocol.admin.UpgradeState;
+import io.cinnabar.protocol.wire.ReaderIds;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -38,11 +42,14 @@ public final class StatusCommand extends AdminCommand {
             @Nullable Integer clusterVersion,
             @JsonUnwrapped ClusterHealth health,
             @Nullable Long differingDigestIndex,
-            List<ReplicaView> replicas) {}
+            List<ReplicaView> replicas,
+            List<ReplicaView> readers,
+            List<String> readerWarnings) {}
 
     /** {@code lagCommands} is measured against the replica that is furthest ahead, which a cut-off one cannot know. */
     private record ReplicaView(
             int replicaId,
+            String name,
             String address,
             String state,
             @Nullable String error,
@@ -81,6 +88,11 @@ public final class StatusCommand extends AdminCommand {
                     "Wait until every replica serves, votes and is a complete copy. Exits with 1 after --timeout, or 10 minutes.")
     boolean shouldWait;
 
+    @Option(
+            names = "--readers",
+            description = "With --wait, also wait until every reader serves and is a complete copy.")
+    boolean shouldWaitForReaders;
+
     @Override
     protected int run() throws IOException, InterruptedException {
         ClusterAdministrator administrator = createAdministrator(DEFAULT_WAIT_TIMEOUT);
@@ -89,6 +101,10 @@ public final class StatusCommand extends AdminCommand {
                 .map(MemberStatus::status)
                 .filter(Objects::nonNull)
                 .toList();
+        ReaderAdministrator readerAdministrator = new ReaderAdministrator(getClient());
+        List<MemberStatus> readers = shouldWait && shouldWaitForReaders
+                ? readerAdministrator.waitUntilReady(0, Objects.requireNonNullElse(timeout, DEFAULT_WAIT_TIMEOUT))
+                : readerAdministrator.getStatuses();
         long maxPosition =
                 answers.stream().mapToLong(ReplicaStatus::position).max().orElse(0);
         ComparableDigests digests = ComparableDigests.selectFromStatuses(answers);
@@ -102,24 +118,60 @@ public final class StatusCommand extends AdminCommand {
                 digests.hasDifference() ? digests.getIndex() : null,
                 members.stream()
                         .map(member -> describeReplica(member, maxPosition, digests))
-                        .toList());
+                        .toList(),
+                readers.stream()
+                        .map(reader -> describeReplica(reader, maxPosition, digests))
+                        .toList(),
+                listReaderWarnings(readers));
         printValue(cluster, StatusCommand::printCluster);
         // A rolling restart is how replicas get more memory or disk, so --wait does not require that sales run.
         boolean isSuccess = shouldWait
                 ? ClusterAdministrator.isHealthy(members)
+                        && (!shouldWaitForReaders || ReaderAdministrator.areReady(readers))
                 : cluster.health().sales() == SalesState.RUNNING;
         return isSuccess ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private static List<String> listReaderWarnings(List<MemberStatus> readers) {
+        List<String> warnings = new ArrayList<>();
+        for (MemberStatus reader : readers) {
+            String name = ReaderIds.formatName(reader.replicaId());
+            ReplicaStatus status = reader.status();
+            if (status == null) {
+                warnings.add("%s does not answer: %s"
+                        .formatted(name, Table.removeControlCharacters(String.valueOf(reader.error()))));
+                continue;
+            }
+            status.health().warnings().forEach(warning -> warnings.add(name + ": " + warning));
+            Instant expiryTime = status.health().getCertificateExpiryTime();
+            if (expiryTime != null && ReplicaHealth.isCertificateExpiring(expiryTime, Instant.now())) {
+                warnings.add("A certificate of %s is valid until %s.".formatted(name, expiryTime));
+            }
+        }
+        return warnings;
     }
 
     private static ReplicaView describeReplica(MemberStatus member, long maxPosition, ComparableDigests digests) {
         ReplicaStatus status = member.status();
         if (status == null) {
-            return new ReplicaView(member.replicaId(), member.address(), "unreachable", member.error(), null);
+            return new ReplicaView(
+                    member.replicaId(),
+                    ReaderIds.formatName(member.replicaId()),
+                    member.address(),
+                    "unreachable",
+                    member.error(),
+                    null);
         }
         ReplicaHealth health = status.health();
-        StateDigest digest = digests.digestsByReplicaId().get(status.replicaId());
+        StateDigest digest = status.role() == ReplicaStatus.Role.READER
+                ? status.digests().stream()
+                        .filter(own -> own.index() == digests.getIndex())
+                        .findAny()
+                        .orElse(null)
+                : digests.digestsByReplicaId().get(status.replicaId());
         return new ReplicaView(
                 member.replicaId(),
+                ReaderIds.formatName(member.replicaId()),
                 member.address(),
                 status.isServing() ? "serving" : "not serving",
                 null,
@@ -138,7 +190,7 @@ public final class StatusCommand extends AdminCommand {
                         status.commitIndex(),
                         status.appliedIndex(),
                         status.position(),
-                        maxPosition - status.position(),
+                        Math.max(0, maxPosition - status.position()),
                         status.lagEntries(),
                         status.checkpointIndex(),
                         status.stateBytes(),
@@ -165,18 +217,23 @@ public final class StatusCommand extends AdminCommand {
                 "SIZE",
                 "DIGEST@ENTRY",
                 "LATEST RECOVERY");
-        for (ReplicaView replica : cluster.replicas()) {
+        for (ReplicaView replica : Stream.concat(cluster.replicas().stream(), cluster.readers().stream())
+                .toList()) {
             Progress progress = replica.progress();
+            boolean isReader = ReaderIds.isReader(replica.replicaId());
+            Object name = isReader ? replica.name() : replica.replicaId();
             if (progress == null) {
-                table.addRow(replica.replicaId(), replica.address(), null, replica.state());
+                table.addRow(name, replica.address(), null, replica.state());
                 continue;
             }
             table.addRow(
-                    replica.replicaId(),
+                    name,
                     replica.address() + (progress.site() == null ? "" : " (" + progress.site() + ")"),
                     progress.version(),
-                    Table.formatConstant(progress.sales()).replace('_', ' '),
-                    progress.role() + (progress.voting() ? "" : " (not voting)"),
+                    isReader && progress.sales() == SalesState.RUNNING
+                            ? "reads only"
+                            : Table.formatConstant(progress.sales()).replace('_', ' '),
+                    progress.role() + (progress.voting() || isReader ? "" : " (not voting)"),
                     progress.complete() ? "complete" : "incomplete",
                     progress.term(),
                     progress.position(),
@@ -195,10 +252,19 @@ public final class StatusCommand extends AdminCommand {
             out.printf("cluster version %d%n", cluster.clusterVersion());
         }
         ClusterHealth health = cluster.health();
-        health.warnings().forEach(warning -> out.println("warning: " + warning));
+        Stream.concat(health.warnings().stream(), cluster.readerWarnings().stream())
+                .forEach(warning -> out.println("warning: " + warning));
         out.printf(
                 "%d of %d replicas serve, %d vote, %d are complete copies%n",
                 cluster.servingCount(), cluster.replicas().size(), health.votingCount(), health.completeCount());
+        if (!cluster.readers().isEmpty()) {
+            out.printf(
+                    "%d of %d readers serve%n",
+                    cluster.readers().stream()
+                            .filter(reader -> reader.state().equals("serving"))
+                            .count(),
+                    cluster.readers().size());
+        }
         out.println(health.summary());
     }
 

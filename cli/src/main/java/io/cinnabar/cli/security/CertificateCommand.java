@@ -1,5 +1,6 @@
 package io.cinnabar.cli.security;
 
+import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.server.security.CredentialIssuer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,12 +18,16 @@ public final class CertificateCommand {
             name = "reissue",
             description = "Gives replicas new keys and certificates, which they load without a restart.")
     static final class Reissue extends CredentialCommand {
-        @Parameters(index = "1..*", arity = "1..*", paramLabel = "REPLICA", description = "The replicas' ids.")
-        List<Integer> replicaIds;
+        @Parameters(
+                index = "1..*",
+                arity = "1..*",
+                paramLabel = "REPLICA",
+                description = "The replicas' ids, or reader-N.")
+        List<String> names;
 
         @Override
         void run(CredentialIssuer issuer, PrintWriter out) throws IOException {
-            for (int replicaId : replicaIds) {
+            for (int replicaId : names.stream().map(ReaderIds::parseMemberId).toList()) {
                 out.println("Wrote " + issuer.issueCertificate(replicaId));
             }
             out.println(COPY_REMINDER);

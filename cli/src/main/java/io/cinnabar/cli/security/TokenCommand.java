@@ -3,6 +3,7 @@ package io.cinnabar.cli.security;
 import io.cinnabar.cli.support.DurationConverter;
 import io.cinnabar.cli.support.Table;
 import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.security.CredentialIssuer;
@@ -82,12 +83,17 @@ public final class TokenCommand {
         @Override
         void waitForReplicas(PrintWriter out) throws IOException, InterruptedException {
             ClusterConfiguration cluster = ClusterFile.read(directory);
-            Map<Integer, String> problems =
-                    new RevocationChecker(directory, cluster).waitUntilRefused(revoked, timeout);
+            RevocationChecker checker = new RevocationChecker(directory, cluster);
+            Map<Integer, String> problems = checker.waitUntilRefused(revoked, timeout);
             if (!problems.isEmpty()) {
                 StringBuilder message = new StringBuilder("token %s may still be valid:%n".formatted(name));
-                problems.forEach((replicaId, problem) -> message.append(
-                        "  replica %d at %s %s%n".formatted(replicaId, cluster.getAddress(replicaId), problem)));
+                problems.forEach((replicaId, problem) -> message.append("  %s at %s %s%n"
+                        .formatted(
+                                ReaderIds.isReader(replicaId)
+                                        ? ReaderIds.formatName(replicaId)
+                                        : "replica " + replicaId,
+                                checker.getAddress(replicaId),
+                                problem)));
                 throw new IOException(message
                         + "Copy %s to each of these, start it if it is down, and repeat this command."
                                 .formatted(directory.resolve("replica-N/security/tokens")));

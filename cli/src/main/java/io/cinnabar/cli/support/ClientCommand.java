@@ -65,6 +65,11 @@ public abstract class ClientCommand implements Callable<Integer> {
         return null;
     }
 
+    /** Returns the file that precedes the environment's, or null. */
+    protected @Nullable Path getDefaultClientFile() {
+        return null;
+    }
+
     @Override
     public final Integer call() throws IOException, InterruptedException {
         try {
@@ -193,7 +198,8 @@ public abstract class ClientCommand implements Callable<Integer> {
 
     private Path findClientFile() throws IOException {
         String variable = System.getenv(CLIENT_VARIABLE);
-        Path file = clientFile == null && variable != null && !variable.isEmpty() ? Path.of(variable) : clientFile;
+        Path chosenFile = clientFile == null ? getDefaultClientFile() : clientFile;
+        Path file = chosenFile == null && variable != null && !variable.isEmpty() ? Path.of(variable) : chosenFile;
         if (file == null) {
             return DevelopmentClusterLink.findClientFile()
                     .orElseThrow(() -> new IllegalArgumentException(

@@ -8,7 +8,7 @@ import io.cinnabar.protocol.ByteWriter;
  * polls the status to see the effect.
  *
  * @param argument the target replica id of {@link Action#TRANSFER_LEADERSHIP}, where 0 lets the leader choose, the
- *     id of the file for {@link Action#VERIFY_DETAILS}, or the version for {@link Action#FINALIZE_UPGRADE}
+ *     id of the file for {@link Action#VERIFY_DETAILS}, the member id for {@link Action#REMOVE_READER}, or the version for {@link Action#FINALIZE_UPGRADE}
  */
 public record AdminRequest(Action action, int argument) {
     public static final AdminRequest GET_STATUS = new AdminRequest(Action.GET_STATUS, 0);
@@ -26,17 +26,23 @@ public record AdminRequest(Action action, int argument) {
         /** Makes the replica read one file of details, and repair it if it is damaged. */
         VERIFY_DETAILS,
         /** Raises the replica's cluster version, if its release has that version. Its peers then adopt it. */
-        FINALIZE_UPGRADE
+        FINALIZE_UPGRADE,
+        /** Makes a voter refuse a reader for ever. The answer follows once that is stored. */
+        REMOVE_READER;
+
+        private boolean hasWideArgument() {
+            return this == VERIFY_DETAILS || this == REMOVE_READER;
+        }
     }
 
     public static AdminRequest decode(ByteReader reader) {
         Action action = reader.readEnum(Action.values());
-        return new AdminRequest(action, action == Action.VERIFY_DETAILS ? reader.readInt() : reader.readUnsignedByte());
+        return new AdminRequest(action, action.hasWideArgument() ? reader.readInt() : reader.readUnsignedByte());
     }
 
     public void encode(ByteWriter writer) {
         writer.writeEnum(action);
-        if (action == Action.VERIFY_DETAILS) {
+        if (action.hasWideArgument()) {
             writer.writeInt(argument);
         } else {
             writer.writeByte(argument);

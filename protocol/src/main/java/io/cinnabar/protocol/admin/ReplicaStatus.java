@@ -2,6 +2,7 @@ package io.cinnabar.protocol.admin;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.wire.ReaderIds;
 import java.util.List;
 
 /**
@@ -44,7 +45,8 @@ public record ReplicaStatus(
     public enum Role {
         FOLLOWER,
         CANDIDATE,
-        LEADER
+        LEADER,
+        READER
     }
 
     public static ReplicaStatus decode(ByteReader reader) {
@@ -68,8 +70,9 @@ public record ReplicaStatus(
         List<StateDigest> digests = reader.readList(StateDigest::decode);
         RecoveryStatus recovery = RecoveryStatus.decode(reader);
         ReplicaHealth health = ReplicaHealth.decode(reader);
+        recovery = recovery.decodeRemainder(reader);
         return new ReplicaStatus(
-                replicaId,
+                role == Role.READER ? ReaderIds.readId(reader) : replicaId,
                 role,
                 term,
                 leaderId,
@@ -87,12 +90,15 @@ public record ReplicaStatus(
                 repairCount,
                 startMillis,
                 digests,
-                recovery.decodeRemainder(reader),
+                recovery,
                 health);
     }
 
     public void encode(ByteWriter writer) {
-        writer.writeByte(replicaId).writeEnum(role).writeLong(term).writeByte(leaderId);
+        writer.writeByte(ReaderIds.toShortId(replicaId))
+                .writeEnum(role)
+                .writeLong(term)
+                .writeByte(leaderId);
         writer.writeBoolean(isServing).writeBoolean(isVoting);
         writer.writeLong(commitIndex)
                 .writeLong(appliedIndex)
@@ -108,15 +114,20 @@ public record ReplicaStatus(
         // Clients ignore trailing bytes, so new fields go last.
         health.encode(writer);
         recovery.encodeRemainder(writer);
+        if (role == Role.READER) {
+            writer.writeInt(replicaId);
+        }
     }
 
     /** Returns whether the replica does its whole job, so that a rolling restart may stop another one. */
     public boolean isReady() {
-        return isVoting && health.isComplete() && health.sales().isOperational();
+        return (isVoting || role == Role.READER)
+                && health.isComplete()
+                && health.sales().isOperational();
     }
 
     /** Returns whether the replica has passed all three stages of a rejoin: it votes, serves and is a complete copy. */
     public boolean isFullMember() {
-        return isVoting && isServing && health.isComplete();
+        return (isVoting || role == Role.READER) && isServing && health.isComplete();
     }
 }

@@ -15,6 +15,9 @@ public record ClientHello(UUID clusterId, String token) {
     /** A bit of the hello's frame id, which replicas that do not know {@link FrameType#LOAD} ignore. */
     public static final int ACCEPTS_LOAD = 1;
 
+    /** The same for {@link FrameType#READERS}. */
+    public static final int ACCEPTS_READERS = 2;
+
     public static ClientHello decode(byte[] payload) {
         ByteReader reader = Frame.openHandshake(payload, Frame.VERSION);
         ClientHello hello = new ClientHello(new UUID(reader.readLong(), reader.readLong()), reader.readString());

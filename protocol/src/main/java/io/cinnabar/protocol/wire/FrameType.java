@@ -43,7 +43,8 @@ public enum FrameType {
     /**
      * Instead of {@link #HELLO}: the SHA-256 of a token, as a string of hexadecimal digits. The response has this type,
      * the replica's id as a u8, and whether it accepts that token as a u8. If a u8 of 1 follows the hash, the response
-     * continues with the replica count as a u8 and the machine's generation as an i64.
+     * continues with the replica count as a u8 and the machine's generation as an i64. After a second u8 of 1 it continues
+     * with the member id as an i32, and a sized {@code ReaderList}.
      */
     TOKEN_CHECK,
     /** A {@code ReaderHello}: the first frame in each direction of a connection that a reader has dialled. */

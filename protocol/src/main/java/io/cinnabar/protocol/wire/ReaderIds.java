@@ -46,11 +46,15 @@ public final class ReaderIds {
 
     /** Returns the member id of reader-N, or of a voter's decimal id. */
     public static int parseMemberId(String text) {
+        return text.matches("\\d{1,4}") ? Integer.parseInt(text) : parseReaderId(text);
+    }
+
+    public static int parseReaderId(String text) {
         Matcher matcher = NAME.matcher(text);
-        if (!matcher.matches() && !text.matches("\\d{1,4}")) {
-            throw new IllegalArgumentException("expected a replica's id or reader-N, but id='%s'".formatted(text));
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException("expected reader-N, but name='%s'".formatted(text));
         }
-        return matcher.matches() ? toMemberId(Integer.parseInt(matcher.group(1))) : Integer.parseInt(text);
+        return toMemberId(Integer.parseInt(matcher.group(1)));
     }
 
     /** Reads a member id that must be a reader's. */

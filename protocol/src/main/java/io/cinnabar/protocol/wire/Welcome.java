@@ -10,8 +10,16 @@ import java.util.UUID;
  *
  * @param members the HOST:PORT on which each replica accepts clients; element 0 is replica 1
  * @param site that of the answering replica; empty if it has none
+ * @param lastReaderNumber unless it is 0, a {@link FrameType#READERS} frame follows to a client that accepts those
  */
-public record Welcome(UUID clusterId, int replicaId, Role role, ServingState state, List<String> members, String site) {
+public record Welcome(
+        UUID clusterId,
+        int replicaId,
+        Role role,
+        ServingState state,
+        List<String> members,
+        String site,
+        int lastReaderNumber) {
     /** By wire code. Clients of 0.1.x reject any other code, so {@link Role#DETAILS} is announced as {@link Role#READ}. */
     private static final Role[] ANNOUNCED_ROLES = {Role.READ, Role.SELL, Role.ADMIN};
 
@@ -20,25 +28,34 @@ public record Welcome(UUID clusterId, int replicaId, Role role, ServingState sta
         members = List.copyOf(members);
     }
 
+    /** Creates the welcome of a cluster that has never had a reader. */
+    public Welcome(UUID clusterId, int replicaId, Role role, ServingState state, List<String> members, String site) {
+        this(clusterId, replicaId, role, state, members, site, 0);
+    }
+
     public static Welcome decode(byte[] payload) {
         ByteReader reader = Frame.openHandshake(payload, Frame.VERSION);
-        return new Welcome(
-                new UUID(reader.readLong(), reader.readLong()),
-                reader.readUnsignedByte(),
-                reader.readEnum(ANNOUNCED_ROLES),
-                ServingState.decode(reader),
-                reader.readList(ByteReader::readString),
-                // The welcome of release 0.2.0 ends before the site.
-                reader.getRemaining() > 0 ? reader.readString() : "");
+        UUID clusterId = new UUID(reader.readLong(), reader.readLong());
+        int shortId = reader.readUnsignedByte();
+        Role role = reader.readEnum(ANNOUNCED_ROLES);
+        ServingState state = ServingState.decode(reader);
+        List<String> members = reader.readList(ByteReader::readString);
+        // The welcome of release 0.2.0 ends here.
+        return reader.getRemaining() == 0
+                ? new Welcome(clusterId, shortId, role, state, members, "")
+                : new Welcome(clusterId, reader.readInt(), role, state, members, reader.readString(), reader.readInt());
     }
 
     public byte[] encode() {
         ByteWriter writer = Frame.beginHandshake(Frame.VERSION)
                 .writeLong(clusterId.getMostSignificantBits())
                 .writeLong(clusterId.getLeastSignificantBits())
-                .writeByte(replicaId)
+                .writeByte(ReaderIds.toShortId(replicaId))
                 .writeByte(List.of(ANNOUNCED_ROLES).indexOf(role));
         state.encode(writer).writeList(members, (member, target) -> target.writeString(member));
-        return writer.writeString(site).finish();
+        return writer.writeInt(replicaId)
+                .writeString(site)
+                .writeInt(lastReaderNumber)
+                .finish();
     }
 }

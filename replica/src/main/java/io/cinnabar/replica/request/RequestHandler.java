@@ -3,6 +3,7 @@ package io.cinnabar.replica.request;
 import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.replica.maintenance.MemoryPressure;
 import java.util.function.Consumer;
 
@@ -39,6 +40,11 @@ public interface RequestHandler {
     /** Returns the format version of the cluster, which is below this release's until an upgrade is finalized. */
     default int getClusterVersion() {
         return SoftwareVersion.FORMAT_VERSIONS.max();
+    }
+
+    /** Returns the same object until the readers change. */
+    default ReaderList getReaders() {
+        return ReaderList.EMPTY;
     }
 
     boolean isLeader();

@@ -9,9 +9,13 @@ import io.cinnabar.replica.PeerMessageRouter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Exchanges state digests with the peers, and reports when a majority agrees on another one. Core thread only. */
 public final class DigestMonitor {
@@ -81,19 +85,33 @@ public final class DigestMonitor {
     }
 
     private void compareDigests() {
-        for (StateDigest local : digests) {
-            Map<StateDigest, Integer> peerCounts = new HashMap<>();
-            for (List<StateDigest> peerDigests : digestsByPeerId.values()) {
-                for (StateDigest other : peerDigests) {
-                    if (other.index() == local.index()
-                            && !other.equals(local)
-                            && Quorum.of(replicaCount).isMajority(peerCounts.merge(other, 1, Integer::sum))) {
-                        divergenceListener.accept("digest=%016x at index=%d differs from the majority's digest=%016x"
-                                .formatted(local.digest(), local.index(), other.digest()));
-                        return;
+        String divergence = findDivergence(
+                digests, digestsByPeerId, peerIds -> Quorum.of(replicaCount).isMajority(peerIds.size()));
+        if (divergence != null) {
+            divergenceListener.accept(divergence);
+        }
+    }
+
+    /** Describes a digest that differs from one of {@code localDigests} and whose reporters pass {@code isQuorum}, or returns null. */
+    public static @Nullable String findDivergence(
+            List<StateDigest> localDigests,
+            Map<Integer, List<StateDigest>> digestsByPeerId,
+            Predicate<Set<Integer>> isQuorum) {
+        for (StateDigest local : localDigests) {
+            Map<StateDigest, Set<Integer>> peerIdsByDigest = new HashMap<>();
+            for (Map.Entry<Integer, List<StateDigest>> peer : digestsByPeerId.entrySet()) {
+                for (StateDigest other : peer.getValue()) {
+                    if (other.index() == local.index() && !other.equals(local)) {
+                        Set<Integer> peerIds = peerIdsByDigest.computeIfAbsent(other, _ -> new HashSet<>());
+                        peerIds.add(peer.getKey());
+                        if (isQuorum.test(peerIds)) {
+                            return "digest=%016x at index=%d differs from the majority's digest=%016x"
+                                    .formatted(local.digest(), local.index(), other.digest());
+                        }
                     }
                 }
             }
         }
+        return null;
     }
 }

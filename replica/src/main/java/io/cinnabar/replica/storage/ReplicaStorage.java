@@ -197,6 +197,11 @@ public record ReplicaStorage(
                         directory, checkpoints, log, deferredWrites, restartState.markAsCopy(), hasDamagedFile);
     }
 
+    /** Returns whether the log starts after the first entry, and neither a checkpoint nor a gap accounts for that. */
+    public boolean isCheckpointLost(long gapIndex) {
+        return checkpoints.getPoint().index() == 0 && gapIndex == 0 && log.getFirstIndex() > 1;
+    }
+
     /** Returns whether the directory was damaged or rolled back when it was opened, and not merely empty. */
     public boolean hasFoundDamage() {
         return restartState.isDamaged() && directory.getCondition() != DataDirectory.Condition.EMPTY;

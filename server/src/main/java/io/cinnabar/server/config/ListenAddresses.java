@@ -19,6 +19,13 @@ public final class ListenAddresses {
      */
     public static ReplicaAddress chooseAddress(
             ServerConfiguration configuration, boolean isTlsEnabled, Predicate<String> isLoopback) {
+        return chooseAddress(
+                configuration, configuration.cluster().getAddress(configuration.replicaId()), isTlsEnabled, isLoopback);
+    }
+
+    /** Does the same for a replica that others reach at {@code own}, such as a reader. */
+    public static ReplicaAddress chooseAddress(
+            ServerConfiguration configuration, ReplicaAddress own, boolean isTlsEnabled, Predicate<String> isLoopback) {
         ReplicaAddress configured = configuration.listenAddress();
         if (configured != null) {
             if (!isTlsEnabled && !isLoopback.test(configured.host())) {
@@ -29,7 +36,7 @@ public final class ListenAddresses {
             return configured;
         }
         ClusterConfiguration cluster = configuration.cluster();
-        ReplicaAddress own = cluster.getAddress(configuration.replicaId());
+
         // Debian maps a machine's own name to 127.0.1.1, where no other machine could reach the replica.
         if (isTlsEnabled
                 && isMachineName(own.host())

@@ -7,8 +7,6 @@ import io.cinnabar.cluster.SiteLayout;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.transport.security.FormerTokensMarker;
 import io.cinnabar.transport.security.PrivateFiles;
-import io.cinnabar.transport.security.SecurityFiles;
-import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,11 +60,7 @@ public final class ReplicaReplacer {
         }
         sites = siteName == null ? sites : sites.withSite(replicaId, siteName);
         CredentialIssuer issuer = new CredentialIssuer(clusterDirectory, cluster);
-        boolean needsTls = SecurityFiles.hasCredentials(clusterDirectory) || !ServerSecurity.isLoopback(address.host());
-        if (needsTls && !issuer.hasAuthority()) {
-            throw new IllegalArgumentException("address=%s needs a certificate, but directory=%s has no authority/"
-                    .formatted(address, clusterDirectory));
-        }
+        issuer.requireAuthorityFor(address);
         ClusterFormatter.requireAbsent(outputDirectory);
 
         String generationLine = Generations.issueNext(clusterDirectory, replicaId);

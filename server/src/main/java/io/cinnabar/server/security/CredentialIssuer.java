@@ -3,10 +3,12 @@ package io.cinnabar.server.security;
 import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.config.ClusterLock;
 import io.cinnabar.server.config.Generations;
+import io.cinnabar.server.config.ReaderDirectories;
 import io.cinnabar.transport.security.Credential;
 import io.cinnabar.transport.security.FormerTokensMarker;
 import io.cinnabar.transport.security.PrivateFiles;
@@ -96,13 +98,22 @@ public final class CredentialIssuer {
         return Files.exists(authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL));
     }
 
+    /** Throws if a new replica at {@code address} needs a certificate that this directory cannot issue. */
+    public void requireAuthorityFor(ReplicaAddress address) {
+        boolean needsTls = SecurityFiles.hasCredentials(clusterDirectory) || !ServerSecurity.isLoopback(address.host());
+        if (needsTls && !hasAuthority()) {
+            throw new IllegalArgumentException("address=%s needs a certificate, but directory=%s has no authority/"
+                    .formatted(address, clusterDirectory));
+        }
+    }
+
     public static void markRestoredReplica(Path clusterDirectory, int replicaId) throws IOException {
         FormerTokensMarker.create(clusterDirectory);
         FormerTokensMarker.create(resolveSecurityDirectory(clusterDirectory, replicaId));
     }
 
     public static Path resolveSecurityDirectory(Path clusterDirectory, int replicaId) {
-        return clusterDirectory.resolve("replica-" + replicaId).resolve("security");
+        return clusterDirectory.resolve(ReaderIds.formatName(replicaId)).resolve("security");
     }
 
     /**
@@ -168,6 +179,9 @@ public final class CredentialIssuer {
         for (int replicaId = 1; replicaId <= configuration.getReplicaCount(); replicaId++) {
             issueCertificate(replicaId);
         }
+        for (int readerId : ReaderDirectories.listReaders(clusterDirectory).keySet()) {
+            issueCertificate(readerId);
+        }
         for (Role role : Role.values()) {
             issueToken(role.name().toLowerCase(Locale.ROOT), role);
         }
@@ -175,7 +189,14 @@ public final class CredentialIssuer {
 
     /** Writes the replica's whole security directory, with a new key and certificate, and returns the directory. */
     public Path issueCertificate(int replicaId) throws IOException {
-        String host = configuration.getAddress(replicaId).host();
+        ReplicaAddress address = ReaderIds.isReader(replicaId)
+                ? ReaderDirectories.listReaders(clusterDirectory).get(replicaId)
+                : configuration.getAddress(replicaId);
+        if (address == null) {
+            throw new IllegalArgumentException("%s is not in file=%s"
+                    .formatted(ReaderIds.formatName(replicaId), clusterDirectory.resolve(ReaderDirectories.FILE_NAME)));
+        }
+        String host = address.host();
         X500Principal subject = new ReplicaSubject(
                         configuration.clusterId(), replicaId, Generations.readLatest(clusterDirectory, replicaId))
                 .toPrincipal();
@@ -309,6 +330,10 @@ public final class CredentialIssuer {
         for (int replicaId = 1; replicaId <= configuration.getReplicaCount(); replicaId++) {
             PrivateFiles.writeFile(
                     resolveSecurityDirectory(clusterDirectory, replicaId).resolve(SecurityFiles.TOKENS), content);
+        }
+        for (int readerId : ReaderDirectories.listReaders(clusterDirectory).keySet()) {
+            PrivateFiles.writeFile(
+                    resolveSecurityDirectory(clusterDirectory, readerId).resolve(SecurityFiles.TOKENS), content);
         }
         PrivateFiles.writeFile(authorityDirectory.resolve(SecurityFiles.TOKENS), content);
     }

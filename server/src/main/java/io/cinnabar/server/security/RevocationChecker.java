@@ -2,13 +2,17 @@ package io.cinnabar.server.security;
 
 import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.ReaderIds;
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.config.Generations;
+import io.cinnabar.server.config.ReaderDirectories;
 import io.cinnabar.transport.security.Credential;
 import io.cinnabar.transport.security.SecurityFiles;
 import io.cinnabar.transport.security.TokenEntry;
@@ -19,9 +23,11 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
@@ -37,9 +43,13 @@ public final class RevocationChecker {
     private final ClusterConfiguration cluster;
     private final SocketFactory sockets;
 
+    /** Those of the cluster directory, and those that any replica has named. */
+    private final Map<Integer, ReplicaAddress> readersById;
+
     public RevocationChecker(Path clusterDirectory, ClusterConfiguration cluster) throws IOException {
         this.clusterDirectory = clusterDirectory;
         this.cluster = cluster;
+        readersById = ReaderDirectories.listReaders(clusterDirectory);
         Path file = clusterDirectory.resolve(SecurityFiles.CA_CERTIFICATE);
         try {
             KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
@@ -63,7 +73,9 @@ public final class RevocationChecker {
         for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
             problems.put(replicaId, "");
         }
+        Set<Integer> askedReaderIds = new HashSet<>();
         while (true) {
+            readersById.keySet().stream().filter(askedReaderIds::add).forEach(readerId -> problems.put(readerId, ""));
             for (int replicaId : new ArrayList<>(problems.keySet())) {
                 try {
                     findProblem(replicaId, tokens)
@@ -73,16 +85,22 @@ public final class RevocationChecker {
                     problems.put(replicaId, "did not answer: " + failure);
                 }
             }
-            if (problems.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+            if (askedReaderIds.containsAll(readersById.keySet())
+                    && (problems.isEmpty() || System.nanoTime() - deadlineNanos >= 0)) {
                 return problems;
             }
             Thread.sleep(POLL_INTERVAL_MILLIS);
         }
     }
 
+    public ReplicaAddress getAddress(int memberId) {
+        ReplicaAddress address = readersById.get(memberId);
+        return address == null ? cluster.getAddress(memberId) : address;
+    }
+
     private Optional<String> findProblem(int replicaId, List<TokenEntry> tokens) throws IOException {
         try (Socket socket = sockets.createSocket()) {
-            socket.connect(cluster.getAddress(replicaId).resolveClientAddress(), SOCKET_TIMEOUT_MILLIS);
+            socket.connect(getAddress(replicaId).resolveClientAddress(), SOCKET_TIMEOUT_MILLIS);
             socket.setSoTimeout(SOCKET_TIMEOUT_MILLIS);
             for (TokenEntry token : tokens) {
                 Optional<String> problem = checkResponse(replicaId, sendTokenCheck(socket, token));
@@ -100,6 +118,20 @@ public final class RevocationChecker {
         boolean isAccepted = response.readBoolean();
         int replicaCount = response.readUnsignedByte();
         long generation = response.readLong();
+        // The response of release 0.2.0 ends here.
+        if (response.getRemaining() > 0) {
+            respondingId = response.readInt();
+            if (!ReaderIds.isReader(respondingId)) {
+                ReaderList.decode(response.readSizedBytes())
+                        .readers()
+                        .forEach(reader -> readersById.put(reader.id(), ReplicaAddress.parse(reader.address())));
+            }
+        }
+        if (ReaderIds.isReader(replicaId)) {
+            return respondingId != replicaId
+                    ? Optional.of("is " + ReaderIds.formatName(respondingId))
+                    : Optional.of("still accepts it").filter(_ -> isAccepted);
+        }
         if (respondingId != replicaId || replicaCount != cluster.getReplicaCount()) {
             return Optional.of("is replica %d of %d; list every replica, in the order of the ids, in %s"
                     .formatted(respondingId, replicaCount, clusterDirectory.resolve(ClusterFile.NAME)));
@@ -113,8 +145,11 @@ public final class RevocationChecker {
     }
 
     private static ByteReader sendTokenCheck(Socket socket, TokenEntry token) throws IOException {
-        byte[] payload =
-                new ByteWriter().writeString(token.hash()).writeBoolean(true).finish();
+        byte[] payload = new ByteWriter()
+                .writeString(token.hash())
+                .writeBoolean(true)
+                .writeBoolean(true)
+                .finish();
         ByteWriter request = new ByteWriter()
                 .writeInt(payload.length)
                 .writeEnum(FrameType.TOKEN_CHECK)
@@ -123,7 +158,7 @@ public final class RevocationChecker {
         ByteReader header = new ByteReader(socket.getInputStream().readNBytes(Frame.HEADER_BYTES));
         int length = header.readInt();
         FrameType type = header.readEnum(FrameType.values());
-        if (length != RESPONSE_BYTES || type != FrameType.TOKEN_CHECK) {
+        if (length < RESPONSE_BYTES || length > Frame.MAX_REQUEST_BYTES || type != FrameType.TOKEN_CHECK) {
             throw new IOException("expected the TOKEN_CHECK frame of release 0.2 or later, but type=%s and length=%d"
                     .formatted(type, length));
         }

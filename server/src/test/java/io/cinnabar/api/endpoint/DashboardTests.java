@@ -195,6 +195,7 @@ class DashboardTests {
                 health.failureTolerance(),
                 members,
                 List.of(),
+                List.of(),
                 List.of(0.001)));
     }
 }

@@ -10,17 +10,17 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The framing of a small file, the same in every version: i32 magic, i32 version, body, i32 CRC32C of all these. */
-record ChecksummedContent(int magic, int version) {
+public record ChecksummedContent(int magic, int version) {
     static final int MAX_FILE_BYTES = 1 << 20;
 
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     /** Returns a writer for the body. */
-    ByteWriter begin() {
+    public ByteWriter begin() {
         return new ByteWriter().writeInt(magic).writeInt(version);
     }
 
-    byte[] finish(ByteWriter writer) {
+    public byte[] finish(ByteWriter writer) {
         if (writer.getLength() + Integer.BYTES > MAX_FILE_BYTES) {
             throw new IllegalArgumentException(
                     "length=%d exceeds %d bytes".formatted(writer.getLength(), MAX_FILE_BYTES));
@@ -34,8 +34,7 @@ record ChecksummedContent(int magic, int version) {
      *
      * @throws StorageException if the file is intact but has a later version
      */
-    @Nullable
-    ByteReader read(FileSystem fileSystem, String name) {
+    public @Nullable ByteReader read(FileSystem fileSystem, String name) {
         byte[] content;
         try (FileHandle file = fileSystem.open(name)) {
             long size = file.getSize();

@@ -35,7 +35,7 @@ public final class DataDirectory implements AutoCloseable {
         EMPTY
     }
 
-    private static final String LOCK_NAME = "lock";
+    public static final String LOCK_NAME = "lock";
     private static final String EMPTY_NAME = "empty.tmp";
     private static final String IDENTITY_NAME = "identity";
     private static final String MEMBERS_NAME = "members";
