@@ -142,6 +142,9 @@ public final class Main {
         subcommands.put("open-sales", () -> new OperateCommand.OpenSales());
         subcommands.put("close-sales", () -> new OperateCommand.CloseSales());
         subcommands.put("delay", () -> new OperateCommand.Delay());
+        subcommands.put("quotas", () -> new ReadCommands.ShowQuotas());
+        subcommands.put("set-quota", () -> new OperateCommand.SetQuota());
+        subcommands.put("remove-quota", () -> new OperateCommand.RemoveQuota());
         subcommands.put("block", () -> new OperateCommand.Block());
         subcommands.put("unblock", () -> new OperateCommand.Unblock());
         subcommands.put("cancel-departure", () -> new OperateCommand.CancelDeparture());

@@ -43,7 +43,7 @@ class FeedCommandTests {
                     .hasSize(3)
                     .last()
                     .asString()
-                    .endsWith("\"admin\"");
+                    .endsWith("\"admin\",\"\"");
             assertThat(events.out()).hasLineCount(1);
             assertThat(events.getText("/type")).isEqualTo("BOOKING_CANCELLED");
             assertThat(cluster.run("events").out()).hasLineCount(3);

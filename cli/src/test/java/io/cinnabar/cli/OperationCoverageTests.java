@@ -38,6 +38,8 @@ class OperationCoverageTests {
             case SET_CANCELLED -> new Exposure("cancel-departure", "post", DEPARTURE + "/cancel");
             case REACCOMMODATE -> new Exposure("move-passengers", "post", DEPARTURE + "/move-passengers");
             case RESEAT_DEPARTURE -> new Exposure("swap-coaches", "post", DEPARTURE + "/swap-coaches");
+            case SET_QUOTAS -> new Exposure("set-quota", "post", DEPARTURE + "/quotas");
+            case GET_QUOTAS -> new Exposure("quotas", "get", DEPARTURE + "/quotas");
             case SET_DELAY -> new Exposure("delay", "put", DEPARTURE + "/delay");
             case SET_SEATS_BLOCKED -> new Exposure("block", "post", DEPARTURE + "/block-seats");
             case RETIRE_DEPARTURE, RETIRE_WITH_BOOKINGS -> new Exposure("retire", "delete", DEPARTURE);

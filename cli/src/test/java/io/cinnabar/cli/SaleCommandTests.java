@@ -41,7 +41,7 @@ class SaleCommandTests {
         try (CinnabarClient client = CinnabarClient.connect(ClientSettings.load(cluster.getClientFile()).toBuilder()
                 .requestTimeout(Duration.ofSeconds(60))
                 .build())) {
-            for (String train : List.of("10", "20", "30", "40")) {
+            for (String train : List.of("10", "20", "30", "40", "50")) {
                 client.submit(new Command.LoadDeparture(
                                 new DepartureDefinition(new DepartureId(train, DATE), stops, coaches, null, null)))
                         .join();
@@ -64,7 +64,7 @@ class SaleCommandTests {
                 .asString()
                 .contains("Europe/Athens");
         assertThat(succeed("trips alpha C --after 2096-02-02T00:00:00Z").out().lines())
-                .hasSize(4);
+                .hasSize(5);
         assertThat(succeed("trips alpha C --after 2097-02-02T00:00:00Z").out()).isEmpty();
         run("trips alpha D").assertExitCode(3);
         run("trips A C --before 2001-01-01T00:00:00Z").assertExitCode(2);
@@ -85,6 +85,23 @@ class SaleCommandTests {
         Invocation booking = succeed("booking " + reference);
         assertThat(booking.getText("/lines/0/seats/0/seat")).isEqualTo("2");
         assertThat(booking.getText("/lines/1/seats/0/seat")).isEqualTo("4");
+    }
+
+    @Test
+    void quotaOptionsApplyToTheirOwnLine() {
+        succeed("set-quota 50@ saver 1");
+        succeed("set-quota 50@ bicycle 4 --without-seat");
+        String reference = succeed("buy 50@ --quota saver --to B 50@ --quota bicycle --without-seat --count 3")
+                .getText("/reference");
+        succeed("cancel %s --seats 1:-".formatted(reference));
+
+        assertThat(run("booking " + reference).out()).contains("1/1 (saver)", "2 without seat (bicycle)");
+        assertThat(run("quotas 50@").out()).contains("A 1, B 0", "A 2, B 2");
+        assertThat(run("availability 50@ --from B").out()).contains("bicycle 2, saver 1");
+        assertThat(run("manifest 50@ --csv").out().lines()).hasSize(4);
+        run("buy 50@ --quota saver").assertExitCode(3);
+        run("buy 50@ --without-seat").assertExitCode(2);
+        run("remove-quota 50@ saver").assertExitCode(3);
     }
 
     @Test

@@ -2,10 +2,12 @@ package io.cinnabar.inventory;
 
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.StoredDeparture;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.inventory.Cancellation;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Precondition;
+import io.cinnabar.protocol.inventory.Quota;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,13 @@ final class DepartureTags {
         tag = Hashes.hashId(tag, 2L * header.getStatus().ordinal() + (header.isSalesOpen() ? 1 : 0));
         for (int column = 0; column < header.getColumnCount(); column++) {
             tag = Hashes.hashId(tag, departure.getSeats().getBlockedSeats(column));
+        }
+        for (Quota quota : departure.getQuotas().listQuotas()) {
+            ByteWriter encoded = new ByteWriter();
+            quota.write(encoded);
+            for (byte value : encoded.finish()) {
+                tag = Hashes.hashId(tag, value);
+            }
         }
         Cancellation cancellation = header.decodeState().cancellation();
         for (int stopIndex : cancellation.stopIndexes()) {

@@ -4,10 +4,12 @@ import io.cinnabar.inventory.state.BookingDraft;
 import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
+import io.cinnabar.inventory.state.QuotaTable;
 import io.cinnabar.inventory.state.SeatMatrix;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.SaleOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Adds a request's lines to the booking draft and occupies their seats: all of them, or none. */
@@ -106,6 +108,19 @@ final class LineAllocator {
         if (cause != null) {
             return cause;
         }
+        cause = line.seatCount == 0 ? null : findSeats(header, requested);
+        SaleOptions options = requested.options;
+        return cause != null || options == null || options.quota() == null ? cause : checkQuota(line, options.quota());
+    }
+
+    private @Nullable Cause checkQuota(Line line, String name) {
+        QuotaTable quotas = departures.get(line.keyIndex).getQuotas();
+        line.setQuotaNumber(quotas.findQuota(name));
+        return line.getQuotaNumber() == QuotaTable.NOT_FOUND ? Cause.QUOTA_NOT_FOUND : quotas.checkLine(line);
+    }
+
+    private @Nullable Cause findSeats(DepartureHeader header, Request.RequestedLine requested) {
+        Line line = requested.line;
         if (!requested.isBestAvailable) {
             return checkNamedSeats(header, line);
         }

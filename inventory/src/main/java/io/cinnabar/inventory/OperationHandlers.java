@@ -34,6 +34,8 @@ final class OperationHandlers {
             case ERASE_DETAILS -> new BookingHandlers.EraseDetails();
             case LOAD_DEPARTURE -> new DepartureHandlers.Load();
             case SET_SALES_OPEN -> new DepartureHandlers.SetSalesOpen();
+            case SET_QUOTAS -> new QuotaHandlers.SetQuotas();
+            case GET_QUOTAS -> new QuotaHandlers.GetQuotas();
             case SET_DELAY -> new DepartureHandlers.SetDelay();
             case SET_SEATS_BLOCKED -> new DepartureHandlers.SetSeatsBlocked();
             case SET_CANCELLED -> new DisruptionHandlers.SetCancelled();

@@ -61,12 +61,14 @@ final class Queries {
 
     @Nullable
     Cause readAvailability(ByteWriter result) {
+        boolean hasQuotas = false;
         for (int index = 0; index < request.tailLength; index += 3) {
             DepartureHeader header = departures.getHeader(request.getTailByte(index));
             int fromStop = request.getTailByte(index + 1);
             int toStop = request.getTailByte(index + 2);
-            Cause cause = header.exists() ? header.checkStops(fromStop, toStop) : Cause.DEPARTURE_NOT_FOUND;
+            Cause cause = checkRange(header, fromStop, toStop);
             if (cause == null) {
+                hasQuotas |= header.hasQuotas();
                 writeFreeSeatCounts(result, departures.get(request.getTailByte(index)), fromStop, toStop);
                 if (request.opcode == Opcode.GET_TRIP_STATES) {
                     Varints.write(result, header.decodeState().delayMinutes());
@@ -77,7 +79,27 @@ final class Queries {
                 encoder.writeRejection(result, cause);
             }
         }
+        for (int index = 0; hasQuotas && index < request.tailLength; index += 3) {
+            writeQuotaCounts(
+                    result,
+                    departures.get(request.getTailByte(index)),
+                    request.getTailByte(index + 1),
+                    request.getTailByte(index + 2));
+        }
         return null;
+    }
+
+    private static @Nullable Cause checkRange(DepartureHeader header, int fromStop, int toStop) {
+        return header.exists() ? header.checkStops(fromStop, toStop) : Cause.DEPARTURE_NOT_FOUND;
+    }
+
+    private static void writeQuotaCounts(ByteWriter result, StoredDeparture departure, int fromStop, int toStop) {
+        if (checkRange(departure.getHeader(), fromStop, toStop) == null) {
+            result.writeList(departure.getQuotas().listUsages(), (usage, target) -> {
+                usage.quota().write(target);
+                Varints.write(target, usage.countFree(fromStop, toStop));
+            });
+        }
     }
 
     @Nullable

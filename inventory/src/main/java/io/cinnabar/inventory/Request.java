@@ -18,6 +18,8 @@ import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Precondition;
+import io.cinnabar.protocol.inventory.QuotaChange;
+import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.SeatAssignment;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +33,7 @@ final class Request {
     /** An exchange declares the departures that the booking has and those that it gets. */
     private static final int MAX_BOOKING_KEY_COUNT = 2 * Limits.MAX_DEPARTURES_PER_BOOKING;
 
-    private static final int KEY_INDEX_MASK = 0x3F;
+    private static final int KEY_INDEX_MASK = 0x1F;
     static final int MAX_PACKED_SEAT = Limits.MAX_SEATS_PER_DEPARTURE - 1;
 
     /** A line to sell. The seats of a best-available line are filled in when they are found. */
@@ -40,6 +42,10 @@ final class Request {
         boolean isBestAvailable;
         int classIndex;
         int definitionHash;
+
+        /** Null unless the request has any. */
+        @Nullable
+        SaleOptions options;
 
         /** Assigned when the line is added to its booking. */
         int lineNumber;
@@ -81,6 +87,9 @@ final class Request {
     int expectedHoldVersion;
 
     List<LineSeat> cancelledSeats = List.of();
+
+    @Nullable
+    QuotaChange quotaChange;
 
     final RequestedLine[] lines = new RequestedLine[Limits.MAX_LINES_PER_BOOKING];
     int lineCount;
@@ -177,6 +186,11 @@ final class Request {
     }
 
     int getSinceVersion() {
+        for (int index = 0; index < lineCount; index++) {
+            if (lines[index].options != null) {
+                return Opcode.SET_QUOTAS.getSinceVersion();
+            }
+        }
         boolean hasCancellation =
                 expectedState != null && !expectedState.cancellation().isEmpty();
         return Math.max(
@@ -221,7 +235,7 @@ final class Request {
     int countSeats(int keyIndex) {
         int seatCount = 0;
         for (int index = 0; index < lineCount; index++) {
-            seatCount += lines[index].line.keyIndex == keyIndex ? lines[index].line.seatCount : 0;
+            seatCount += lines[index].line.keyIndex == keyIndex ? lines[index].line.countTickets() : 0;
         }
         return seatCount;
     }
@@ -306,10 +320,24 @@ final class Request {
         line.seatCount = readByte("seatCount", 1, Limits.MAX_BOOKED_SEATS_PER_DEPARTURE);
         if (requested.isBestAvailable) {
             requested.classIndex = readByte("classIndex", 0, Limits.MAX_COACHES - 1);
-            return;
+        } else {
+            for (int index = 0; index < line.seatCount; index++) {
+                line.seats[index] = (char) checkRange("seat", reader.readUnsignedShort(), 0, MAX_PACKED_SEAT);
+            }
         }
-        for (int index = 0; index < line.seatCount; index++) {
-            line.seats[index] = (char) checkRange("seat", reader.readUnsignedShort(), 0, MAX_PACKED_SEAT);
+        line.terms = 0;
+        requested.options = null;
+        if ((flags & LineRequest.OPTIONS_FLAG) != 0) {
+            readOptions(requested);
+        }
+    }
+
+    private void readOptions(RequestedLine requested) {
+        SaleOptions options = SaleOptions.read(reader, !requested.isBestAvailable);
+        requested.options = options;
+        if (options.withoutSeat()) {
+            requested.line.setWithoutSeatCount(requested.line.seatCount);
+            requested.line.seatCount = 0;
         }
     }
 

@@ -71,18 +71,24 @@ final class ResultEncoder {
         }
     }
 
-    /** Writes the sale, and the mask of the lines that a cancellation affects. Returns whether it has either. */
+    /** Writes the sale, the masks of the disrupted lines and of those with terms, and the terms. Returns whether it has any. */
     boolean writeBookingTrailer(ByteWriter result) {
         booking.writeSale(result);
         long disruptedLineMask = 0;
+        long termsMask = 0;
         for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
             Line line = booking.getFirstLine(remaining);
+            termsMask |= line.terms == 0 ? 0 : 1L << Integer.numberOfTrailingZeros(remaining);
             if (workspace.departures.getHeader(line.keyIndex).checkCancellation(line.fromStop, line.toStop) != null) {
                 disruptedLineMask |= 1L << Integer.numberOfTrailingZeros(remaining);
             }
         }
-        Varints.write(result, disruptedLineMask);
-        return booking.hasSale() || disruptedLineMask != 0;
+        Varints.write(result, termsMask << Integer.SIZE | disruptedLineMask);
+        for (int remaining = (int) termsMask; remaining != 0; remaining &= remaining - 1) {
+            Line line = booking.getFirstLine(remaining);
+            workspace.departures.get(line.keyIndex).describeTerms(line).write(result);
+        }
+        return booking.hasSale() || termsMask != 0 || disruptedLineMask != 0;
     }
 
     private void writeStatus(ByteWriter result) {

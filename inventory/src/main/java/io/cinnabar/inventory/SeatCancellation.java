@@ -9,8 +9,8 @@ import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Cancels single seats. The command has their labels, so it stays valid when a new definition changes their indexes. */
 final class SeatCancellation {
+    private record Ticket(LineSeat labels, char packedSeat) {}
+
     private final Workspace workspace;
     private final BookingDraft booking;
     private final Line keptLine = new Line();
@@ -38,40 +40,44 @@ final class SeatCancellation {
         if (cancelled.stream().anyMatch(seat -> (booking.getLineMask() & 1 << seat.lineNumber()) == 0)) {
             return Cause.LINE_NOT_FOUND;
         }
-        Map<Integer, Map<LineSeat, Character>> keptSeatsByLine = new TreeMap<>();
+        Map<Integer, List<Ticket>> keptTicketsByLine = new TreeMap<>();
         for (LineSeat seat : cancelled) {
-            if (keptSeatsByLine
-                            .computeIfAbsent(seat.lineNumber(), this::mapSeats)
-                            .remove(seat)
-                    == null) {
+            List<Ticket> kept = keptTicketsByLine.computeIfAbsent(seat.lineNumber(), this::listTickets);
+            int index = kept.stream().map(Ticket::labels).toList().indexOf(seat);
+            if (index < 0) {
                 return Cause.SEAT_NOT_BOOKED;
             }
+            kept.remove(index);
         }
-        keptSeatsByLine.forEach((lineNumber, seats) -> replaceSeats(lineNumber, seats.values()));
+        keptTicketsByLine.forEach(this::replaceTickets);
         workspace.writer.write(EventType.BOOKING_CANCELLED);
         return null;
     }
 
-    /** Returns the packed seats of a line by their labels, in their order. */
-    private Map<LineSeat, Character> mapSeats(int lineNumber) {
+    private List<Ticket> listTickets(int lineNumber) {
         Line line = booking.getLine(lineNumber);
         ByteWriter definition = new ByteWriter(1024);
         workspace.departures.getHeader(line.keyIndex).writeDefinition(definition);
-        Map<LineSeat, Character> seats = new LinkedHashMap<>();
+        List<Ticket> tickets = new ArrayList<>(
+                Collections.nCopies(line.getWithoutSeatCount(), new Ticket(new LineSeat(lineNumber), (char) 0)));
         DefinitionCodec.describeLine(
                         new ByteReader(definition.finish()), lineNumber, line.fromStop, line.toStop, line.listSeats())
                 .seats()
-                .forEach(labels ->
-                        seats.put(new LineSeat(lineNumber, labels.coach(), labels.seat()), line.seats[seats.size()]));
-        return seats;
+                .forEach(labels -> tickets.add(new Ticket(
+                        new LineSeat(lineNumber, labels.coach(), labels.seat()), line.seats[tickets.size()])));
+        return tickets;
     }
 
-    private void replaceSeats(int lineNumber, Collection<Character> keptSeats) {
+    private void replaceTickets(int lineNumber, List<Ticket> keptTickets) {
         keptLine.copyFrom(booking.getLine(lineNumber));
         workspace.removeLines(1 << lineNumber);
-        keptLine.seatCount = 0;
-        keptSeats.forEach(seat -> keptLine.seats[keptLine.seatCount++] = seat);
-        if (keptLine.seatCount > 0) {
+        if (keptLine.seatCount == 0) {
+            keptLine.setWithoutSeatCount(keptTickets.size());
+        } else {
+            keptLine.seatCount = 0;
+            keptTickets.forEach(ticket -> keptLine.seats[keptLine.seatCount++] = ticket.packedSeat);
+        }
+        if (!keptTickets.isEmpty()) {
             workspace.departures.setOccupied(keptLine, true);
             booking.addLine(lineNumber, keptLine);
         }

@@ -17,8 +17,11 @@ import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Quota;
+import io.cinnabar.protocol.inventory.QuotaChange;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
 import io.cinnabar.protocol.inventory.Stop;
@@ -68,7 +71,10 @@ final class RandomTraffic {
         }
         if (result.isAccepted() && result.getValue() instanceof Receipt receipt) {
             references.add(receipt.reference());
-            lastSale = receipt.addedLines().isEmpty() ? lastSale : receipt;
+            lastSale = receipt.addedLines().isEmpty()
+                            || receipt.addedLines().getFirst().seats().isEmpty()
+                    ? lastSale
+                    : receipt;
             if (references.size() > 40) {
                 references.remove(random.nextInt(references.size()));
             }
@@ -84,6 +90,9 @@ final class RandomTraffic {
         if (!plannedCommands.isEmpty()) {
             return plannedCommands.remove();
         }
+        if (createdCommandCount % 12 == 0) {
+            return createQuotaCommand();
+        }
         if (createdCommandCount % 500 == 0) {
             return new Command.SetTimeZones(Map.of("S" + random.nextInt(3), random.nextBoolean() ? "" : "UTC"));
         }
@@ -93,7 +102,7 @@ final class RandomTraffic {
         if (lastSale != null && random.nextInt(40) == 0) {
             return createDisruptionCommand(now);
         }
-        if (random.nextInt(50) > 0) {
+        if (random.nextInt(20) > 0) {
             Command<?> command = createFirstReleaseCommand(now);
             if (command instanceof Command.RetireDeparture retire) {
                 lastRetiredDeparture = retire.departure();
@@ -104,8 +113,8 @@ final class RandomTraffic {
         }
         DepartureDefinition definition = addArrival(createDefinition(now));
         DepartureState state = states.get(definition.id());
-        // Feed records end the acceptance of plain fenced imports, so they start later.
-        int choiceCount = fence.commandCount() < 5 ? 8 : 9;
+        // Records end the acceptance of plain fenced imports, so they start later.
+        int choiceCount = fence.commandCount() == 0 ? 7 : fence.commandCount() < 5 ? 8 : 9;
         return switch (random.nextInt(state == null ? 4 : choiceCount)) {
             case 8 -> new Command.SetFeedRecords(1 + random.nextInt(2), fence, new byte[1 + random.nextInt(5000)]);
             case 7 ->
@@ -179,6 +188,29 @@ final class RandomTraffic {
         };
     }
 
+    private Command<?> createQuotaCommand() {
+        LegRange range = createRange();
+        int number = random.nextInt(3);
+        List<LineRequest> lines = List.of(new LineRequest.BestAvailable(
+                range.departure(),
+                range.fromStop(),
+                range.toStop(),
+                0,
+                random.nextInt(1, 4),
+                0,
+                new SaleOptions("Q" + number, number == 0)));
+        return switch (random.nextInt(8)) {
+            case 0 -> new Command.SetQuotas(range.departure(), new QuotaChange(List.of(), List.of("Q" + number)));
+            case 1, 2, 3 ->
+                new Command.SetQuotas(
+                        range.departure(),
+                        new QuotaChange(
+                                List.of(new Quota("Q" + number, random.nextInt(10), null, number == 0)), List.of()));
+            case 4, 5 -> new Command.Hold(createId(), lines, random.nextInt(1, 3000));
+            default -> new Command.Buy(createId(), lines, createDetails());
+        };
+    }
+
     private Command<?> createAmendment() {
         BookingReference reference = chooseReference();
         Set<Integer> lineNumbers = random.nextBoolean() ? Set.of() : Set.of(random.nextInt(2));
@@ -214,6 +246,12 @@ final class RandomTraffic {
                 plannedCommands.add(createFirstReleaseCommand(now));
                 plannedCommands.add(new Command.SetCancelled(departure, scope, false, DepartureDefinition.ANY_HASH));
                 yield new Command.SetCancelled(departure, scope, true, DepartureDefinition.ANY_HASH);
+            }
+            case 4 -> {
+                Command.SetSeatsBlocked block =
+                        new Command.SetSeatsBlocked(chooseDeparture(), List.of(createSeat()), true);
+                plannedCommands.add(new Command.SetSeatsBlocked(block.departure(), block.seats(), false));
+                yield block;
             }
             case 1, 2, 3 -> createReseating(addArrival(createDefinition(now)));
             default ->

@@ -17,6 +17,7 @@ import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Quota;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -132,6 +134,17 @@ class RandomTrafficTests {
             return;
         }
         List<Booking> bookings = inventory.readManifest(departure);
+        for (Quota.Usage usage :
+                inventory.execute(new Query.GetQuotas(departure)).getValue().quotas()) {
+            int[] expected = new int[usage.usedCounts().size()];
+            bookings.stream()
+                    .flatMap(booking -> booking.lines().stream())
+                    .filter(line -> usage.quota().name().equals(line.terms().quota()))
+                    .forEach(line -> IntStream.range(line.fromStop(), line.toStop())
+                            .forEach(leg -> expected[leg] += line.countTickets()));
+            assertThat(usage.usedCounts())
+                    .isEqualTo(Arrays.stream(expected).boxed().toList());
+        }
         for (int leg = 0; leg + 1 < loaded.getValue().definition().stops().size(); leg++) {
             Map<Seat, SeatMap.State> expected = new HashMap<>();
             for (Booking booking : bookings) {

@@ -91,15 +91,16 @@ final class BookingEndpoints {
         }
     }
 
-    record SeatBody(Integer lineNumber, String coach, String seat) {
+    record SeatBody(
+            Integer lineNumber,
+            @Nullable String coach,
+            @Nullable String seat) {
         SeatBody {
             requireField("line_number", lineNumber);
-            requireField("coach", coach);
-            requireField("seat", seat);
         }
 
         LineSeat toLineSeat() {
-            return new LineSeat(lineNumber, coach, seat);
+            return new LineSeat(lineNumber, requireNonNullElse(coach, ""), requireNonNullElse(seat, ""));
         }
     }
 

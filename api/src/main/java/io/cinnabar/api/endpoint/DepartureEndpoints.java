@@ -20,6 +20,8 @@ import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Quota;
+import io.cinnabar.protocol.inventory.QuotaChange;
 import io.cinnabar.protocol.wire.Role;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
@@ -82,6 +84,32 @@ final class DepartureEndpoints {
 
     record CancellationBody(@Nullable List<String> stops) {}
 
+    record QuotaBody(
+            String name,
+            Integer limit,
+            @Nullable String travelClass,
+            @Nullable Boolean withoutSeat) {
+        QuotaBody {
+            requireField("name", name);
+            requireField("limit", limit);
+        }
+
+        Quota toQuota() {
+            return new Quota(name, limit, travelClass, Boolean.TRUE.equals(withoutSeat));
+        }
+    }
+
+    record QuotasBody(
+            @Nullable List<QuotaBody> set, @Nullable List<String> remove) {
+        QuotaChange toChange() {
+            return new QuotaChange(
+                    set == null
+                            ? List.of()
+                            : set.stream().map(QuotaBody::toQuota).toList(),
+                    remove == null ? List.of() : remove);
+        }
+    }
+
     record ChangeBody(Change change) {}
 
     private interface DepartureOperation {
@@ -116,6 +144,12 @@ final class DepartureEndpoints {
                         .withQueryParameters("delete_bookings"),
                 createCommandRoute("PUT", "/delay", DepartureEndpoints::setDelay),
                 createCommandRoute("PUT", "/sales", DepartureEndpoints::setSalesOpen),
+                Route.createRead(
+                        "GET",
+                        DEPARTURE_PATH + "/quotas",
+                        Role.READ,
+                        request -> toResponse(readInventory.getQuotas(parseDeparture(request)))),
+                createCommandRoute("POST", "/quotas", DepartureEndpoints::setQuotas),
                 createCancellationRoute("/cancel", true),
                 createCancellationRoute("/reinstate", false),
                 createBlockRoute("/block-seats", true),
@@ -182,6 +216,13 @@ final class DepartureEndpoints {
                         .applyTo(new Command.SetDelay(
                                 departure, request.parseBody(DelayBody.class).minutes())),
                 requestId);
+    }
+
+    private static CompletableFuture<NamedResult<Change>> setQuotas(
+            NamedInventory inventory, Request request, DepartureId departure, @Nullable UUID requestId) {
+        QuotaChange change = request.parseBody(QuotasBody.class).toChange();
+        return inventory.operate(
+                parsePrecondition(request).applyTo(new Command.SetQuotas(departure, change)), requestId);
     }
 
     private static CompletableFuture<NamedResult<Change>> setSalesOpen(

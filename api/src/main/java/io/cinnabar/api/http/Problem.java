@@ -84,6 +84,9 @@ public record Problem(
             case PRECONDITION_FAILED -> 412;
             case STOP_NOT_FOUND,
                     SEAT_NOT_BOOKED,
+                    QUOTA_NOT_FOUND,
+                    QUOTA_NOT_APPLICABLE,
+                    TOO_MANY_QUOTAS,
                     PICKUP_NOT_ALLOWED,
                     DROP_OFF_NOT_ALLOWED,
                     CLASS_NOT_FOUND,

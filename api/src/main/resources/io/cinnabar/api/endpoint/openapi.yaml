@@ -303,7 +303,7 @@ paths:
         '200':
           description: The departure, which `PUT` accepts unchanged.
           headers:
-            ETag: {schema: {type: string}, description: 'Changes with the definition, sales status, delay and blocked seats.'}
+            ETag: {schema: {type: string}, description: 'Changes with the definition, sales status, delay, quotas and blocked seats.'}
           content: {application/json: {schema: {$ref: '#/components/schemas/Departure'}}}
         '304': {description: The departure has a tag of `If-None-Match`.}
         default: {$ref: '#/components/responses/Problem'}
@@ -433,6 +433,34 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/DelayRequest'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Change'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/departures/{train}/{date}/quotas:
+    parameters:
+      - {$ref: '#/components/parameters/Train'}
+      - {$ref: '#/components/parameters/Date'}
+    get:
+      operationId: getQuotas
+      summary: Read the quotas, with their use on each leg
+      security: [{token: [read]}]
+      responses:
+        '200':
+          description: The quotas by name.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Quotas'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    post:
+      operationId: setQuotas
+      summary: Create, replace or remove some quotas
+      description: A limit below the tickets in use only stops further sales. No definition or import changes a quota.
+      security: [{token: [admin]}]
+      parameters:
+        - {$ref: '#/components/parameters/OptionalKey'}
+        - {$ref: '#/components/parameters/IfMatch'}
+        - {$ref: '#/components/parameters/IfNoneMatch'}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/QuotasRequest'}}}
       responses:
         '200': {$ref: '#/components/responses/Change'}
         default: {$ref: '#/components/responses/Problem'}
@@ -774,14 +802,14 @@ components:
         expected_version: {$ref: '#/components/schemas/Version'}
         line_numbers: {$ref: '#/components/schemas/LineNumbers'}
         seats:
-          description: Instead of `line_numbers`. The labels must equal those of the booking.
+          description: Instead of `line_numbers`. The labels must equal those of the booking. An item without labels is one ticket without a seat.
           type: array
           minItems: 1
           maxItems: 512
           items:
             type: object
             additionalProperties: false
-            required: [line_number, coach, seat]
+            required: [line_number]
             properties:
               line_number: {type: integer, minimum: 0, maximum: 31}
               coach: {$ref: '#/components/schemas/Label'}
@@ -830,6 +858,8 @@ components:
         seats: {type: array, minItems: 1, maxItems: 64, items: {$ref: '#/components/schemas/Seat'}}
         travel_class: {type: string, description: 'Default, except in an exchange: the class with the most seats.'}
         seat_count: {type: integer, minimum: 1, maximum: 64, description: 'Default, except in an exchange: 1.'}
+        quota: {type: string, description: The exact name of a quota from which each seat takes a ticket. An exchange does not inherit it.}
+        without_seat: {type: boolean, default: false, description: 'Takes only `seat_count` tickets of the `quota`, which are both required.'}
     Seat:
       type: object
       additionalProperties: false
@@ -949,7 +979,7 @@ components:
         time: {$ref: '#/components/schemas/Time'}
         type:
           type: string
-          description: 'Later releases add types. Known: BOOKING_HELD, BOOKING_BOUGHT, BOOKING_PURCHASED, BOOKING_EXTENDED, BOOKING_RELEASED, BOOKING_CANCELLED, BOOKING_EXCHANGED, BOOKING_AMENDED, BOOKING_DETAILS_ERASED, BOOKING_EXPIRED, BOOKING_RETIRED, BOOKING_REMAPPED, BOOKING_RESEATED, BOOKING_REACCOMMODATED, DEPARTURE_CANCELLED, DEPARTURE_REINSTATED, DEPARTURE_CREATED, DEPARTURE_REPLACED, DEPARTURE_STATUS_CHANGED, DEPARTURE_DELAYED, DEPARTURE_SEATS_BLOCKED, DEPARTURE_SEATS_UNBLOCKED, DEPARTURE_RETIRED.'
+          description: 'Later releases add types. Known: BOOKING_HELD, BOOKING_BOUGHT, BOOKING_PURCHASED, BOOKING_EXTENDED, BOOKING_RELEASED, BOOKING_CANCELLED, BOOKING_EXCHANGED, BOOKING_AMENDED, BOOKING_DETAILS_ERASED, BOOKING_EXPIRED, BOOKING_RETIRED, BOOKING_REMAPPED, BOOKING_RESEATED, BOOKING_REACCOMMODATED, DEPARTURE_CANCELLED, DEPARTURE_REINSTATED, DEPARTURE_CREATED, DEPARTURE_REPLACED, DEPARTURE_STATUS_CHANGED, DEPARTURE_DELAYED, DEPARTURE_QUOTAS_CHANGED, DEPARTURE_SEATS_BLOCKED, DEPARTURE_SEATS_UNBLOCKED, DEPARTURE_RETIRED.'
         token_name: {type: string, description: 'Absent without TLS, and if time caused the event.'}
         booking: {$ref: '#/components/schemas/BookingChange'}
         departure: {$ref: '#/components/schemas/DepartureChange'}
@@ -980,6 +1010,7 @@ components:
         cancelled: {type: boolean}
         cancelled_stop_indexes: {$ref: '#/components/schemas/CancelledStopIndexes'}
         seats: {type: array, items: {$ref: '#/components/schemas/Seat'}, description: Those that were blocked or unblocked.}
+        quotas: {type: array, items: {$ref: '#/components/schemas/Quota'}, description: 'All of them, after DEPARTURE_QUOTAS_CHANGED.'}
     DeparturePage:
       type: object
       additionalProperties: false
@@ -1073,6 +1104,53 @@ components:
               reference: {type: string}
               lines: {type: array, items: {$ref: '#/components/schemas/Line'}}
               causes: {type: array, items: {type: string}, description: 'A rejection such as `SOLD_OUT` for each departure tried, or one about the booking.'}
+    Quota:
+      type: object
+      additionalProperties: false
+      required: [name, limit]
+      properties:
+        name: {$ref: '#/components/schemas/Label'}
+        limit: {type: integer, minimum: 0, maximum: 100000, description: The most tickets that are sold or held on each leg.}
+        travel_class: {type: string, description: 'The only class whose seats it covers. Default: any.'}
+        without_seat: {type: boolean, default: false, description: Whether its tickets have no seat.}
+    QuotasRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        set: {type: array, maxItems: 64, items: {$ref: '#/components/schemas/Quota'}}
+        remove: {type: array, maxItems: 64, items: {$ref: '#/components/schemas/Label'}}
+    Quotas:
+      type: object
+      additionalProperties: false
+      required: [train, date, stops, quotas]
+      properties:
+        train: {$ref: '#/components/schemas/Label'}
+        date: {$ref: '#/components/schemas/Date'}
+        stops: {type: array, items: {type: string}, description: The codes. Each but the last starts a leg.}
+        quotas:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, limit, without_seat, used_counts]
+            properties:
+              name: {$ref: '#/components/schemas/Label'}
+              limit: {type: integer}
+              travel_class: {$ref: '#/components/schemas/Label'}
+              without_seat: {type: boolean}
+              used_counts: {type: array, items: {type: integer}, description: The sold and held tickets on each leg.}
+    QuotaCounts:
+      description: Absent if the departure has no quotas.
+      type: array
+      items:
+        type: object
+        additionalProperties: false
+        required: [name, without_seat, free_count]
+        properties:
+          name: {$ref: '#/components/schemas/Label'}
+          travel_class: {$ref: '#/components/schemas/Label'}
+          without_seat: {type: boolean}
+          free_count: {type: integer, description: 'The tickets left on every leg of the range, whether or not seats are free.'}
     DelayRequest:
       type: object
       additionalProperties: false
@@ -1123,6 +1201,8 @@ components:
         from: {$ref: '#/components/schemas/Call'}
         to: {$ref: '#/components/schemas/Call'}
         seats: {type: array, items: {$ref: '#/components/schemas/BookedSeat'}}
+        quota: {$ref: '#/components/schemas/Label'}
+        without_seat_count: {type: integer, description: The tickets of a line whose `seats` is empty.}
     Call:
       description: One end of a range, with the departure time at its start or the arrival time at its end.
       type: object
@@ -1151,6 +1231,7 @@ components:
         to: {$ref: '#/components/schemas/Call'}
         sales_open: {type: boolean, description: Also false once the train has left `from`.}
         classes: {type: array, items: {$ref: '#/components/schemas/ClassCount'}}
+        quotas: {$ref: '#/components/schemas/QuotaCounts'}
     TripPage:
       type: object
       additionalProperties: false
@@ -1173,6 +1254,7 @@ components:
         cancelled: {type: boolean, description: 'Whether the train, or its call at either station, is cancelled.'}
         sales_open: {type: boolean, description: Also false once the train has left `from`.}
         classes: {type: array, items: {$ref: '#/components/schemas/ClassCount'}}
+        quotas: {$ref: '#/components/schemas/QuotaCounts'}
     Stations:
       type: object
       additionalProperties: false
@@ -1545,6 +1627,16 @@ components:
           description: "422: the booking would have too many lines, departures or seats"
         - const: urn:cinnabar:problem:retire-time-passed
           description: "422: the definition's retire time has passed, or precedes the train's arrival"
+        - const: urn:cinnabar:problem:quota-not-found
+          description: "422: the departure has no such quota"
+        - const: urn:cinnabar:problem:quota-not-applicable
+          description: "422: the quota is for another class, or differs in whether its tickets have seats"
+        - const: urn:cinnabar:problem:quota-exhausted
+          description: "409: the quota has too few tickets left on a leg of the range"
+        - const: urn:cinnabar:problem:quota-in-use
+          description: "409: a quota to remove has sold or held tickets; set its limit to 0 instead"
+        - const: urn:cinnabar:problem:too-many-quotas
+          description: "422: the departure would have more than 64 quotas"
         - const: urn:cinnabar:problem:header-too-large
           description: "431: the request line or the header exceeds its limit"
         - const: urn:cinnabar:problem:internal-error

@@ -64,6 +64,9 @@ final class Converters {
     static final class ToLineSeat implements ITypeConverter<LineSeat> {
         @Override
         public LineSeat convert(String text) {
+            if (text.matches("[0-9]{1,2}:-")) {
+                return parse(() -> new LineSeat(Integer.parseInt(text.substring(0, text.length() - 2))));
+            }
             if (!text.matches("[0-9]{1,2}:.+")) {
                 throw new TypeConversionException(
                         "'%s' is not of the form LINE:COACH/SEAT, such as 0:2/14".formatted(text));

@@ -3,6 +3,7 @@ package io.cinnabar.cli.inventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedSeat;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.SaleOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Spec;
 /** The flags that describe a line. Each applies to the TRAIN@DATE before it, so one command can name a whole journey. */
 final class LineOptions {
     static final String DEPARTURES_DESCRIPTION =
-            "Starts a line; the --from, --to, --seats, --class and --count after it apply to it.";
+            "Starts a line; options such as --from, --to, --seats and --class after it apply to it.";
 
     @Option(
             names = "--from",
@@ -52,6 +53,12 @@ final class LineOptions {
             description = "Of the best available seats. Default: 1; in an exchange, that of the replaced lines.")
     List<Integer> seatCounts;
 
+    @Option(names = "--quota", paramLabel = "NAME", description = "Also takes a ticket of this quota for each seat.")
+    List<String> quotas;
+
+    @Option(names = "--without-seat", description = "Takes only --count tickets of the --quota.")
+    List<Boolean> withoutSeatFlags;
+
     @Spec
     CommandSpec ownSpec;
 
@@ -77,21 +84,23 @@ final class LineOptions {
         for (DepartureId departure : departures) {
             Map<String, String> flags = flagsByLine.get(lines.size());
             String seats = flags.get("--seats");
-            String count = flags.get("--count");
+            boolean isWithoutSeat = flags.containsKey("--without-seat");
+            String count = flags.getOrDefault("--count", isWithoutSeat ? "1" : null);
             try {
                 lines.add(new NamedLineRequest(
-                        departure.getTrain(),
-                        departure.getServiceDate(),
-                        flags.get("--from"),
-                        flags.get("--to"),
-                        seats == null
-                                ? null
-                                : Stream.of(seats.split(","))
-                                        .map(String::strip)
-                                        .map(NamedSeat::parse)
-                                        .toList(),
-                        flags.get("--class"),
-                        count == null ? null : Integer.valueOf(count)));
+                                departure.getTrain(),
+                                departure.getServiceDate(),
+                                flags.get("--from"),
+                                flags.get("--to"),
+                                seats == null
+                                        ? null
+                                        : Stream.of(seats.split(","))
+                                                .map(String::strip)
+                                                .map(NamedSeat::parse)
+                                                .toList(),
+                                flags.get("--class"),
+                                count == null ? null : Integer.valueOf(count))
+                        .withOptions(new SaleOptions(flags.get("--quota"), isWithoutSeat)));
             } catch (IllegalArgumentException e) {
                 throw new ParameterException(commandSpec.commandLine(), departure + ": " + e.getMessage());
             }
@@ -113,10 +122,13 @@ final class LineOptions {
             } else if (argument instanceof OptionSpec option
                     && ownSpec.findOption(option.longestName()) != null
                     && option.isMultiValue()) {
-                String value = remainingValues
-                        .computeIfAbsent(
-                                option, _ -> option.originalStringValues().iterator())
-                        .next();
+                String value = option.arity().max() == 0
+                        ? "true"
+                        : remainingValues
+                                .computeIfAbsent(
+                                        option,
+                                        _ -> option.originalStringValues().iterator())
+                                .next();
                 if (flagsByLine.getLast().put(option.longestName(), value) != null) {
                     throw new ParameterException(
                             commandSpec.commandLine(),

@@ -8,6 +8,8 @@ import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Precondition;
+import io.cinnabar.protocol.inventory.Quota;
+import io.cinnabar.protocol.inventory.QuotaChange;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -170,6 +172,47 @@ public abstract class OperateCommand extends InventoryCommand.Write {
         @Override
         CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
             return inventory.getDisruptions().setCancelled(departure, stops, false, precondition, getRequestId());
+        }
+    }
+
+    /** {@code cinnabar set-quota}. */
+    @CommandLine.Command(name = "set-quota", description = "Creates or replaces a fare quota of a departure.")
+    public static final class SetQuota extends OperateCommand {
+        @Parameters(index = "1", paramLabel = "NAME", description = "The quota.")
+        String name;
+
+        @Parameters(index = "2", paramLabel = "LIMIT", description = "The most tickets on each leg.")
+        int limit;
+
+        @CommandLine.Option(
+                names = "--class",
+                paramLabel = "CLASS",
+                description = "The only class that it covers. Default: any.")
+        @Nullable
+        String travelClass;
+
+        @CommandLine.Option(names = "--without-seat", description = "Its tickets have no seat.")
+        boolean isWithoutSeat;
+
+        @Override
+        CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
+            return submitCommand(
+                    inventory,
+                    new Command.SetQuotas(
+                            departure,
+                            new QuotaChange(List.of(new Quota(name, limit, travelClass, isWithoutSeat)), List.of())));
+        }
+    }
+
+    /** {@code cinnabar remove-quota}. */
+    @CommandLine.Command(name = "remove-quota", description = "Removes quotas that have no sold or held ticket.")
+    public static final class RemoveQuota extends OperateCommand {
+        @Parameters(index = "1..*", arity = "1..*", paramLabel = "NAME", description = "The quotas.")
+        List<String> names;
+
+        @Override
+        CompletableFuture<NamedResult<Change>> submit(NamedInventory inventory) {
+            return submitCommand(inventory, new Command.SetQuotas(departure, new QuotaChange(List.of(), names)));
         }
     }
 }

@@ -99,6 +99,21 @@ public final class ReadCommands {
         }
     }
 
+    /** {@code cinnabar quotas}. */
+    @Command(name = "quotas", description = "Shows the quotas of a departure, with their use on each leg.")
+    public static final class ShowQuotas extends InventoryCommand {
+        @Parameters(
+                paramLabel = Converters.DEPARTURE_LABEL,
+                converter = Converters.ToDeparture.class,
+                description = "The departure.")
+        DepartureId departure;
+
+        @Override
+        int run(NamedInventory inventory) {
+            return printResult(inventory.getQuotas(departure).join(), TextFormat::printQuotas);
+        }
+    }
+
     static final class RangeOptions {
         @Option(names = "--from", paramLabel = "STOP", description = "A stop's code or name. Default: the first stop.")
         @Nullable

@@ -63,7 +63,8 @@ public final class SearchCommands {
                 search = new TripSearch(submitter);
                 result = search.searchTrips(query).join();
             }
-            Table table = new Table("DEPARTURE", "FROM", "DEPARTS", "TO", "ARRIVES", "DELAY", "SALES", "FREE");
+            Table table =
+                    new Table("DEPARTURE", "FROM", "DEPARTS", "TO", "ARRIVES", "DELAY", "SALES", "FREE", "QUOTAS");
             while (result.rejection() == null) {
                 NamedTrip.Page page = result.requireValue();
                 page.trips().forEach(trip -> printValue(trip, (_, _) -> addRow(table, trip)));
@@ -103,7 +104,8 @@ public final class SearchCommands {
                     trip.cancelled() ? "cancelled" : sales,
                     trip.classes().stream()
                             .map(count -> count.travelClass() + " " + count.freeSeatCount())
-                            .collect(Collectors.joining(", ")));
+                            .collect(Collectors.joining(", ")),
+                    TextFormat.formatQuotaCounts(trip.quotas()));
         }
     }
 

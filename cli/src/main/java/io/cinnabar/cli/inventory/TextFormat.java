@@ -5,17 +5,20 @@ import io.cinnabar.client.named.NamedAvailability;
 import io.cinnabar.client.named.NamedBooking;
 import io.cinnabar.client.named.NamedDeparture;
 import io.cinnabar.client.named.NamedLine;
+import io.cinnabar.client.named.NamedQuotas;
 import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.client.named.NamedSeatMap;
 import io.cinnabar.client.named.NamedStop;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Quota;
 import io.cinnabar.protocol.inventory.SeatMap;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Prints results for people. Times are in UTC. */
@@ -63,7 +66,38 @@ final class TextFormat {
                                 count.freeSeatCount(),
                                 count.seatCount())));
         table.print(out);
+        for (NamedResult<NamedAvailability> result : results) {
+            NamedAvailability range = result.value();
+            if (range != null && range.quotas() != null) {
+                out.println(Table.removeControlCharacters("Free in the quotas of %s@%s: %s"
+                        .formatted(range.train(), range.date(), formatQuotaCounts(range.quotas()))));
+            }
+        }
         out.flush();
+    }
+
+    static void printQuotas(NamedQuotas quotas, PrintWriter out) {
+        Table table = new Table("QUOTA", "CLASS", "LIMIT", "USED, BY FIRST STOP OF THE LEG");
+        for (NamedQuotas.Usage usage : quotas.quotas()) {
+            table.addRow(
+                    usage.name(),
+                    usage.withoutSeat() ? "no seat" : usage.travelClass(),
+                    usage.limit(),
+                    IntStream.range(0, usage.usedCounts().size())
+                            .mapToObj(leg -> quotas.stops().get(leg) + " "
+                                    + usage.usedCounts().get(leg))
+                            .collect(Collectors.joining(", ")));
+        }
+        table.print(out);
+    }
+
+    /** Returns the free tickets of each quota, or null if there are no quotas. */
+    static @Nullable String formatQuotaCounts(@Nullable List<Quota.Count> counts) {
+        return counts == null
+                ? null
+                : counts.stream()
+                        .map(count -> count.name() + " " + count.freeCount())
+                        .collect(Collectors.joining(", "));
     }
 
     static void printSeatMap(NamedSeatMap seatMap, PrintWriter out) {
@@ -142,9 +176,12 @@ final class TextFormat {
     }
 
     static String formatSeats(NamedLine line) {
-        return line.seats().stream()
-                .map(seat -> seat.coach() + "/" + seat.seat())
-                .collect(Collectors.joining(","));
+        String seats = line.seats().isEmpty()
+                ? line.countTickets() + " without seat"
+                : line.seats().stream()
+                        .map(seat -> seat.coach() + "/" + seat.seat())
+                        .collect(Collectors.joining(","));
+        return line.quota() == null ? seats : "%s (%s)".formatted(seats, line.quota());
     }
 
     static String formatDetails(NamedBooking booking) {

@@ -90,7 +90,7 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
                 paramLabel = "LINE:COACH/SEAT",
                 split = ",",
                 converter = Converters.ToLineSeat.class,
-                description = "Only these seats, such as 0:2/14.")
+                description = "Only these seats, such as 0:2/14. 0:- is one ticket without a seat.")
         @Nullable
         List<LineSeat> seats;
 

@@ -61,7 +61,12 @@ public final class BookingExport {
                 row.booking(),
                 row.booking().lines().stream()
                         .map(line -> EventNames.describeLine(
-                                row.definition(), line.lineNumber(), line.fromStop(), line.toStop(), line.seats()))
+                                        row.definition(),
+                                        line.lineNumber(),
+                                        line.fromStop(),
+                                        line.toStop(),
+                                        line.seats())
+                                .withTerms(line.terms()))
                         .toList());
     }
 }

@@ -7,6 +7,7 @@ import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DefinitionKey;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.InventoryEvent;
 import io.cinnabar.protocol.inventory.Seat;
 import java.time.Instant;
@@ -61,11 +62,12 @@ final class EventNames {
             List<InventoryEvent.Line> lines, Function<DefinitionKey, byte[]> definitions) {
         return lines.stream()
                 .map(line -> describeLine(
-                        definitions.apply(line.definition()),
-                        line.lineNumber(),
-                        line.fromStop(),
-                        line.toStop(),
-                        line.seats()))
+                                definitions.apply(line.definition()),
+                                line.lineNumber(),
+                                line.fromStop(),
+                                line.toStop(),
+                                line.seats())
+                        .withTerms(line.terms()))
                 .toList();
     }
 
@@ -86,6 +88,7 @@ final class EventNames {
                 event.cancellation().stopIndexes().isEmpty()
                         ? null
                         : event.cancellation().stopIndexes(),
-                seats);
+                seats,
+                event.type() == EventType.DEPARTURE_QUOTAS_CHANGED ? event.quotas() : null);
     }
 }

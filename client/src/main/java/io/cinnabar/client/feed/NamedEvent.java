@@ -5,6 +5,7 @@ import io.cinnabar.client.named.NamedSeat;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.EventType;
+import io.cinnabar.protocol.inventory.Quota;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
@@ -35,7 +36,7 @@ public record NamedEvent(
             List<NamedLine> linesBefore,
             List<NamedLine> linesAfter) {}
 
-    /** See {@link InventoryEvent.DepartureEvent}. Only a change of blocked seats has {@code seats}. */
+    /** See {@link InventoryEvent.DepartureEvent}. Only a change of blocked seats has {@code seats}, and only one of quotas has {@code quotas}. */
     public record DepartureChange(
             String train,
             LocalDate date,
@@ -43,5 +44,6 @@ public record NamedEvent(
             int delayMinutes,
             boolean cancelled,
             @Nullable List<Integer> cancelledStopIndexes,
-            @Nullable List<NamedSeat> seats) {}
+            @Nullable List<NamedSeat> seats,
+            @Nullable List<Quota> quotas) {}
 }

@@ -199,7 +199,8 @@ final class CoachSwap {
                                     item.line.fromStop(),
                                     item.line.toStop(),
                                     getAssignedSeats(item),
-                                    hash)))
+                                    hash,
+                                    item.line.terms())))
                             .toList();
                     moved.add(new Moved(
                             reference.id().toString(),

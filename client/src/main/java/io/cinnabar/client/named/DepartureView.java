@@ -12,6 +12,7 @@ import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Quota;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.TaggedDeparture;
@@ -73,6 +74,13 @@ record DepartureView(
                             return result.getValue();
                         }))
                 .toList());
+    }
+
+    CompletableFuture<List<Quota.Usage>> readQuotas() {
+        return submitter.submit(new Query.GetQuotas(summary.id()), null).thenApply(result -> {
+            requireCurrent(result.isAccepted() && result.getValue().definitionHash() == resolver.getHash());
+            return result.getValue().quotas();
+        });
     }
 
     static List<Seat> listTakenSeats(SeatMap seatMap) {

@@ -8,6 +8,7 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Precondition;
+import io.cinnabar.protocol.inventory.SaleOptions;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -114,7 +115,12 @@ final class Fingerprints {
         writeOptional(writer, line.to());
         writeOptional(writer, line.travelClass());
         writeOptional(writer, line.seatCount());
-        writer.writeBoolean(line.seats() != null);
+        SaleOptions options = line.toOptions();
+        boolean hasOptions = !options.equals(SaleOptions.NONE);
+        writer.writeByte((line.seats() == null ? 0 : 1) | (hasOptions ? 2 : 0));
+        if (hasOptions) {
+            options.write(writer);
+        }
         if (line.seats() != null) {
             writer.writeList(line.seats(), Fingerprints::writeSeat);
         }

@@ -13,6 +13,7 @@ import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.Duration;
@@ -28,7 +29,7 @@ final class MoveTarget {
     /** The lines that a booking has got, and its new reference. */
     record Placement(BookingReference reference, List<NamedLine> lines) {}
 
-    /** Seats of one class, to be requested between the target's stops. */
+    /** Seats of one class, or tickets without a seat, to be requested between the target's stops. */
     private record Party(LineRequest.BestAvailable request, Coach model) {}
 
     private final DepartureView view;
@@ -45,8 +46,9 @@ final class MoveTarget {
         return DepartureView.read(submitter, id)
                 .thenCompose(view -> !isDryRun
                         ? completedFuture(new MoveTarget(view, null))
-                        : view.readSeatMaps().thenApply(seatMaps -> {
+                        : view.readSeatMaps().thenCombine(view.readQuotas(), (seatMaps, quotas) -> {
                             SeatPlan plan = new SeatPlan(view.getDefinition());
+                            plan.setQuotas(quotas);
                             for (int leg = 0; leg < seatMaps.size(); leg++) {
                                 plan.setTaken(DepartureView.listTakenSeats(seatMaps.get(leg)), leg, leg + 1, true);
                             }
@@ -60,6 +62,12 @@ final class MoveTarget {
         List<Party> parties = new ArrayList<>();
         try {
             for (BookedLine line : lines) {
+                if (line.seats().isEmpty()) {
+                    SaleOptions options = new SaleOptions(line.terms().quota(), true);
+                    parties.add(new Party(
+                            resolveRequest(source, line, null, line.countTickets(), options),
+                            view.getDefinition().coaches().get(0)));
+                }
                 SeatPlan.groupSeats(line.seats(), source.getDefinition().coaches())
                         .forEach((model, seats) -> parties.add(resolveParty(source, line, model, seats.size())));
             }
@@ -90,14 +98,22 @@ final class MoveTarget {
                         receipt -> new Placement(receipt.reference(), view.describeLines(receipt.addedLines()))));
     }
 
-    private Party resolveParty(DepartureView source, BookedLine line, Coach model, int seatCount) {
+    private LineRequest.BestAvailable resolveRequest(
+            DepartureView source, BookedLine line, @Nullable String travelClass, int seatCount, SaleOptions options) {
         DepartureId id = view.summary().id();
-        LineRequest.BestAvailable request = (LineRequest.BestAvailable) view.resolver()
+        return (LineRequest.BestAvailable) view.resolver()
                 .resolveLine(new CompletedLine(
                         new NamedLineRequest(
-                                id.getTrain(), id.getServiceDate(), null, null, null, model.travelClass(), seatCount),
+                                        id.getTrain(), id.getServiceDate(), null, null, null, travelClass, seatCount)
+                                .withOptions(options),
                         source.resolver().describeCall(line.fromStop()),
                         source.resolver().describeCall(line.toStop())));
+    }
+
+    /** The seats take no quota: a displaced passenger has paid, and must not use up the target's fares. */
+    private Party resolveParty(DepartureView source, BookedLine line, Coach model, int seatCount) {
+        LineRequest.BestAvailable request =
+                resolveRequest(source, line, model.travelClass(), seatCount, SaleOptions.NONE);
         String travelClass = view.getDefinition().getClasses().get(request.classIndex());
         List<Coach> coaches = view.getDefinition().coaches().stream()
                 .filter(coach -> coach.travelClass().equals(travelClass))
@@ -115,12 +131,16 @@ final class MoveTarget {
         for (Party party : parties) {
             LineRequest request = party.request;
             Cause cause = predictRejection(request);
-            List<Seat> seats = cause != null
-                    ? List.of()
-                    : seatPlan.takeSeats(request.fromStop(), request.toStop(), party.model, request.seatCount());
-            if (seats.isEmpty()) {
-                planned.forEach(line -> seatPlan.setTaken(line.seats(), line.fromStop(), line.toStop(), false));
-                return reject(cause == null ? Cause.SOLD_OUT : cause);
+            List<Seat> seats = List.of();
+            if (cause == null && request.options().withoutSeat()) {
+                cause = seatPlan.takeTickets(request);
+            } else if (cause == null) {
+                seats = seatPlan.takeSeats(request.fromStop(), request.toStop(), party.model, request.seatCount());
+                cause = seats.isEmpty() ? Cause.SOLD_OUT : null;
+            }
+            if (cause != null) {
+                planned.forEach(seatPlan::returnLine);
+                return reject(cause);
             }
             int lineNumber =
                     lines.get(Math.min(planned.size(), lines.size() - 1)).lineNumber();
@@ -130,7 +150,8 @@ final class MoveTarget {
                     request.fromStop(),
                     request.toStop(),
                     seats,
-                    request.definitionHash()));
+                    request.definitionHash(),
+                    request.options().toTerms(request.seatCount())));
         }
         return NamedResult.accept(new Placement(booking.reference(), view.describeLines(planned)));
     }

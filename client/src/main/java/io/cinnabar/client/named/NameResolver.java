@@ -9,6 +9,7 @@ import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Departure;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DepartureQuotas;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
@@ -188,11 +189,18 @@ final class NameResolver {
         LegRange legs = requireSellable(
                 selectRange(findFromStops(line.from(), completed.from()), findToStops(line.to(), completed.to())));
         if (line.seats() != null) {
-            return new LineRequest.NamedSeats(id, legs.fromStop(), legs.toStop(), resolveSeats(line.seats()), hash);
+            return new LineRequest.NamedSeats(
+                    id, legs.fromStop(), legs.toStop(), resolveSeats(line.seats()), hash, line.toOptions());
         }
         int seatCount = requireNonNullElse(line.seatCount(), 1);
         return new LineRequest.BestAvailable(
-                id, legs.fromStop(), legs.toStop(), resolveClass(line.travelClass()), seatCount, hash);
+                id,
+                legs.fromStop(),
+                legs.toStop(),
+                resolveClass(line.travelClass()),
+                seatCount,
+                hash,
+                line.toOptions());
     }
 
     List<Seat> resolveSeats(List<NamedSeat> seats) {
@@ -236,12 +244,13 @@ final class NameResolver {
                     coach.label(), coach.seatLabels().get(seat.seatIndex()), coach.travelClass()));
         }
         return new NamedLine(
-                line.lineNumber(),
-                id.getTrain(),
-                id.getServiceDate(),
-                describeStart(line.fromStop()),
-                describeEnd(line.toStop()),
-                seats);
+                        line.lineNumber(),
+                        id.getTrain(),
+                        id.getServiceDate(),
+                        describeStart(line.fromStop()),
+                        describeEnd(line.toStop()),
+                        seats)
+                .withTerms(line.terms());
     }
 
     NamedAvailability describeAvailability(LegRange legs, Availability availability) {
@@ -258,7 +267,16 @@ final class NameResolver {
                 describeStart(legs.fromStop()),
                 describeEnd(legs.toStop()),
                 availability.salesOpen(),
-                counts);
+                counts,
+                availability.quotas().isEmpty() ? null : availability.quotas());
+    }
+
+    NamedQuotas describeQuotas(DepartureQuotas quotas) {
+        return new NamedQuotas(
+                id.getTrain(),
+                id.getServiceDate(),
+                stops.stream().map(Stop::code).toList(),
+                quotas.quotas().stream().map(NamedQuotas.Usage::from).toList());
     }
 
     NamedSeatMap describeSeatMap(LegRange legs, SeatMap seatMap) {

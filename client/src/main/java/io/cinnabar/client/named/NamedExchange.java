@@ -25,7 +25,7 @@ record NamedExchange(
         return lines.stream()
                 .anyMatch(line -> line.from() == null
                         || line.to() == null
-                        || (line.seats() == null && (line.travelClass() == null || line.seatCount() == null)));
+                        || (needsClass(line) || (line.seats() == null && line.seatCount() == null)));
     }
 
     /** Returns why the inventory rejects this exchange of {@code booking} before it checks the new lines, or null. */
@@ -64,11 +64,11 @@ record NamedExchange(
                     line.from(),
                     line.to(),
                     line.seats(),
-                    hasSeats || line.travelClass() != null ? line.travelClass() : getCommonClass(described),
+                    needsClass(line) ? getCommonClass(described) : line.travelClass(),
                     hasSeats || line.seatCount() != null
                             ? line.seatCount()
                             : Integer.valueOf(getCommonSeatCount(described)));
-            completed.add(new CompletedLine(request, from, to));
+            completed.add(new CompletedLine(request.withOptions(line.toOptions()), from, to));
         }
         return completed;
     }
@@ -77,6 +77,12 @@ record NamedExchange(
     Command.Exchange createCommand(List<LineRequest> resolved) {
         return new Command.Exchange(
                 removal.reference(), removal.expectedVersion(), removal.lineNumbers(), resolved, details);
+    }
+
+    private static boolean needsClass(NamedLineRequest line) {
+        return line.seats() == null
+                && line.travelClass() == null
+                && !line.toOptions().withoutSeat();
     }
 
     private boolean replacesAllLines() {
@@ -119,7 +125,7 @@ record NamedExchange(
     /** Two lines on one departure may be for the same passengers or for others, so they imply no count. */
     private static int getCommonSeatCount(List<NamedLine> replaced) {
         List<Integer> seatCounts =
-                replaced.stream().map(line -> line.seats().size()).toList();
+                replaced.stream().map(NamedLine::countTickets).toList();
         long departureCount =
                 replaced.stream().map(NamedLine::toDepartureId).distinct().count();
         if (Set.copyOf(seatCounts).size() != 1 || departureCount < replaced.size()) {

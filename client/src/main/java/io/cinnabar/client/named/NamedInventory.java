@@ -250,6 +250,19 @@ public final class NamedInventory {
         });
     }
 
+    /** {@link #operate} changes them, with {@link Command.SetQuotas}. */
+    public CompletableFuture<NamedResult<NamedQuotas>> getQuotas(DepartureId departure) {
+        return readWithDefinitions(List.of(departure), (definitions, isCurrent) -> {
+            NameResolver resolver = definitions.getResolver(departure);
+            return submitter
+                    .submit(new Query.GetQuotas(departure), null)
+                    .thenApply(
+                            result -> result.isAccepted() && result.getValue().definitionHash() == resolver.getHash()
+                                    ? NamedResult.accept(resolver.describeQuotas(result.getValue()))
+                                    : NamedResult.reject(NamedRejection.DEFINITION_CHANGED));
+        });
+    }
+
     public CompletableFuture<NamedResult<NamedManifestPage>> getManifest(Query.GetManifest query) {
         return readWithDefinitions(
                 List.of(query.departure()),

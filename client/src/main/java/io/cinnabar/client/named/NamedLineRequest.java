@@ -1,5 +1,6 @@
 package io.cinnabar.client.named;
 
+import io.cinnabar.protocol.inventory.SaleOptions;
 import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param travelClass of the best available seats; null for the class that has the most seats on the departure
  * @param seatCount of the best available seats; null for 1
+ * @param quota see {@link SaleOptions}, as for the following components; null for none
  */
 public record NamedLineRequest(
         String train,
@@ -19,14 +21,25 @@ public record NamedLineRequest(
         @Nullable String to,
         @Nullable List<NamedSeat> seats,
         @Nullable String travelClass,
-        @Nullable Integer seatCount) {
+        @Nullable Integer seatCount,
+        @Nullable String quota,
+        @Nullable Boolean withoutSeat) {
     public NamedLineRequest {
         RequiredFields.check("train", train);
         RequiredFields.check("date", date);
         RequiredFields.checkNameLength("from", from);
         RequiredFields.checkNameLength("to", to);
         RequiredFields.checkNameLength("travelClass", travelClass);
+        SaleOptions options = createOptions(quota, withoutSeat);
+        if (options.withoutSeat() && travelClass != null) {
+            throw new IllegalArgumentException("a line without a seat has no class");
+        }
+        if (options.withoutSeat() && seatCount == null) {
+            throw new IllegalArgumentException(
+                    "a line without a seat needs a seat count, which is the number of its tickets");
+        }
         if (seats != null) {
+            options.checkNamedSeats();
             if (travelClass != null || seatCount != null) {
                 throw new IllegalArgumentException("a line has either named seats, or a class and a seat count");
             }
@@ -39,6 +52,33 @@ public record NamedLineRequest(
             }
             seats = List.copyOf(seats);
         }
+    }
+
+    /** Creates a line without options. */
+    public NamedLineRequest(
+            String train,
+            LocalDate date,
+            @Nullable String from,
+            @Nullable String to,
+            @Nullable List<NamedSeat> seats,
+            @Nullable String travelClass,
+            @Nullable Integer seatCount) {
+        this(train, date, from, to, seats, travelClass, seatCount, null, null);
+    }
+
+    public NamedLineRequest withOptions(SaleOptions options) {
+        return new NamedLineRequest(
+                train, date, from, to, seats, travelClass, seatCount, options.quota(), options.withoutSeat());
+    }
+
+    SaleOptions toOptions() {
+        return createOptions(quota, withoutSeat);
+    }
+
+    private static SaleOptions createOptions(@Nullable String quota, @Nullable Boolean withoutSeat) {
+        return quota == null && withoutSeat == null
+                ? SaleOptions.NONE
+                : new SaleOptions(quota, Boolean.TRUE.equals(withoutSeat));
     }
 
     NamedRange toRange() {

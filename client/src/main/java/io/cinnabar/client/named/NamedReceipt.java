@@ -25,7 +25,8 @@ public record NamedReceipt(
         List<NamedLine> lines = new ArrayList<>(requestedLines.size());
         for (DescribedReceipt.Line line : receipt.addedLines()) {
             NamedLineRequest requested = requestedLines.get(lines.size());
-            lines.add(NamedLine.from(requested.train(), requested.date(), line));
+            lines.add(NamedLine.from(requested.train(), requested.date(), line)
+                    .withTerms(requested.toOptions().toTerms(requireNonNullElse(requested.seatCount(), 1))));
         }
         BookingReference reference = requireNonNullElse(receipt.reference(), requestedReference);
         return new NamedReceipt(

@@ -1,5 +1,6 @@
 package io.cinnabar.client.named;
 
+import io.cinnabar.protocol.inventory.Quota;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,8 @@ public record NamedTrip(
         int delayMinutes,
         boolean cancelled,
         boolean salesOpen,
-        List<NamedAvailability.ClassCount> classes) {
+        List<NamedAvailability.ClassCount> classes,
+        @Nullable List<Quota.Count> quotas) {
     /** Trips by boarding time. A page may be short, or empty, although more follow; the last has no {@code nextCursor}. */
     public record Page(List<NamedTrip> trips, @Nullable String nextCursor) {}
 }

@@ -43,7 +43,7 @@ final class PassengerMove {
     /** A booking with the lines to move, and the causes of its rejections so far. */
     private record Candidate(Booking booking, List<BookedLine> lines, List<Cause> causes) {
         int countSeats() {
-            return lines.stream().mapToInt(line -> line.seats().size()).sum();
+            return lines.stream().mapToInt(BookedLine::countTickets).sum();
         }
 
         boolean hasChanged() {

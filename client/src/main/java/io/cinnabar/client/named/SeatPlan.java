@@ -1,20 +1,27 @@
 package io.cinnabar.client.named;
 
+import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.Quota;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Seat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The free seats of one definition on each leg, from which a plan takes seats as best available does. */
 final class SeatPlan {
     private final List<Coach> coaches;
     private final BitSet[] takenSeatsByLeg;
+    private final Map<String, Quota.Usage> quotasByName = new HashMap<>();
 
     SeatPlan(DepartureDefinition definition) {
         coaches = definition.coaches();
@@ -54,6 +61,36 @@ final class SeatPlan {
         List<Seat> seats = List.copyOf(freeSeats.subList(startIndex, startIndex + seatCount));
         setTaken(seats, fromStop, toStop, true);
         return seats;
+    }
+
+    void setQuotas(List<Quota.Usage> usages) {
+        usages.forEach(usage -> quotasByName.put(
+                usage.quota().name(), new Quota.Usage(usage.quota(), new ArrayList<>(usage.usedCounts()))));
+    }
+
+    /** Takes the tickets of a line without seats, or returns why it cannot. */
+    @Nullable
+    Cause takeTickets(LineRequest request) {
+        Quota.Usage usage = quotasByName.get(request.options().quota());
+        if (usage == null || !usage.quota().withoutSeat()) {
+            return usage == null ? Cause.QUOTA_NOT_FOUND : Cause.QUOTA_NOT_APPLICABLE;
+        }
+        if (usage.countFree(request.fromStop(), request.toStop()) < request.seatCount()) {
+            return Cause.QUOTA_EXHAUSTED;
+        }
+        usage.usedCounts()
+                .subList(request.fromStop(), request.toStop())
+                .replaceAll(count -> count + request.seatCount());
+        return null;
+    }
+
+    /** Undoes the taking of the seats or tickets of {@code line}. */
+    void returnLine(BookedLine line) {
+        setTaken(line.seats(), line.fromStop(), line.toStop(), false);
+        Quota.Usage usage = quotasByName.get(line.terms().quota());
+        if (usage != null) {
+            usage.usedCounts().subList(line.fromStop(), line.toStop()).replaceAll(count -> count - line.countTickets());
+        }
     }
 
     static boolean isEquivalent(Coach coach, Coach other) {

@@ -138,6 +138,9 @@ record TripRun(long segmentKey, int definitionHash, int epochDay, long startTime
                 state.delayMinutes(),
                 state.isCancelled(),
                 state.availability().salesOpen(),
-                counts);
+                counts,
+                state.availability().quotas().isEmpty()
+                        ? null
+                        : state.availability().quotas());
     }
 }

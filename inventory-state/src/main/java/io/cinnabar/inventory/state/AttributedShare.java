@@ -54,6 +54,7 @@ final class AttributedShare {
         Line line = booking.getLine(0);
         if (booking.referenceKeyCount != 1
                 || booking.lineMask != 1
+                || line.terms != 0
                 || line.toStop >>> STOP_BITS != 0
                 || sellerNumber >>> SELLER_BITS != 0
                 || booking.version >>> (booking.isHeld() ? HELD_VERSION_BITS : SOLD_VERSION_BITS) != 0
@@ -119,6 +120,7 @@ final class AttributedShare {
         line.toStop = getToStop(body);
         line.seats[0] = firstSeat;
         line.seatCount = 1;
+        line.terms = 0;
         int otherSeats = (int) getBits(body, OTHER_SEATS_SHIFT, OTHER_SEATS_BITS);
         if ((otherSeats & SECOND_SEAT_FLAG) != 0) {
             line.seats[line.seatCount++] = Line.packSeat(Line.getCoachIndex(firstSeat), otherSeats >>> 1);

@@ -281,7 +281,7 @@ public final class BookingDraft {
         int seatCount = 0;
         for (int remaining = lineMask; remaining != 0; remaining &= remaining - 1) {
             Line line = getFirstLine(remaining);
-            seatCount += line.keyIndex == keyIndex ? line.seatCount : 0;
+            seatCount += line.keyIndex == keyIndex ? line.countTickets() : 0;
         }
         return seatCount;
     }

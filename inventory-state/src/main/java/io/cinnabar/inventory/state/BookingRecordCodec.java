@@ -21,7 +21,8 @@ import io.cinnabar.engine.partition.NameTable;
  *   3 bits of the number of other departures, 6 of line count, 18 of details length,
  *   4 of the seller's name number, 1 that says whether it has a sale time
  *   per other departure: the low and high half of its segment key, its coach mask
- *   per line: u8 line number, u8 fromStop, u8 toStop, u8 seat count; then two packed seats in each word
+ *   per line: u8 line number and flag, u8 fromStop, u8 toStop, u8 seat count; then two packed seats in each word;
+ *             its terms, if flagged
  *   the seller's name number, if its 4 bits are all set; the sale time, if it has one
  * </pre>
  */
@@ -49,7 +50,8 @@ final class BookingRecordCodec {
     private static final int SELLER_SHIFT = LENGTH_SHIFT + LENGTH_BITS;
     private static final int SELLER_ESCAPE = 15;
     private static final int SALE_TIME_FLAG = Integer.MIN_VALUE;
-    private static final int MAX_WORD_COUNT = 112;
+    private static final int TERMS_FLAG = 0x80;
+    private static final int MAX_WORD_COUNT = 147;
 
     private final int[] words = new int[MAX_WORD_COUNT];
 
@@ -189,6 +191,7 @@ final class BookingRecordCodec {
     private static boolean isCompact(BookingDraft booking) {
         return booking.referenceKeyCount == 1
                 && booking.lineMask == 1
+                && booking.getLine(0).terms == 0
                 && booking.version >>> COMPACT_VERSION_BITS == 0
                 && booking.detailsId >>> COMPACT_ID_BITS == 0
                 && booking.detailsLength >>> COMPACT_LENGTH_BITS == 0
@@ -215,6 +218,7 @@ final class BookingRecordCodec {
         line.keyIndex = keyIndex;
         line.fromStop = (int) getBits(body, FROM_STOP_SHIFT, STOP_BITS);
         line.toStop = (int) getBits(body, TO_STOP_SHIFT, STOP_BITS);
+        line.terms = 0;
         line.seatCount = 1 + (int) getBits(body, SEAT_COUNT_SHIFT, 2);
         for (int index = 0; index < MAX_COMPACT_SEATS; index++) {
             line.seats[index] =
@@ -239,12 +243,16 @@ final class BookingRecordCodec {
         for (int remaining = lineMask; remaining != 0; remaining &= remaining - 1) {
             Line line = booking.getFirstLine(remaining);
             words[wordCount++] = Integer.numberOfTrailingZeros(remaining)
+                    | (line.terms == 0 ? 0 : TERMS_FLAG)
                     | line.fromStop << 8
                     | line.toStop << 16
                     | line.seatCount << 24;
             for (int index = 0; index < line.seatCount; index += 2) {
                 words[wordCount++] =
                         line.seats[index] | (index + 1 < line.seatCount ? line.seats[index + 1] << Character.SIZE : 0);
+            }
+            if (line.terms != 0) {
+                words[wordCount++] = line.terms;
             }
         }
         return wordCount;
@@ -277,7 +285,8 @@ final class BookingRecordCodec {
         int wordIndex = 1 + 3 * getOtherKeyCount();
         for (long left = getBits(words[0], LINE_COUNT_SHIFT, LENGTH_SHIFT - LINE_COUNT_SHIFT); left > 0; left--) {
             int lineWord = words[wordIndex++];
-            Line line = booking.getLine(lineWord & 0xFF);
+            int lineNumber = lineWord & (TERMS_FLAG - 1);
+            Line line = booking.getLine(lineNumber);
             line.keyIndex = keyIndex;
             line.fromStop = lineWord >>> 8 & 0xFF;
             line.toStop = lineWord >>> 16 & 0xFF;
@@ -286,7 +295,8 @@ final class BookingRecordCodec {
                 line.seats[index] = (char) words[wordIndex];
                 line.seats[index + 1] = (char) (words[wordIndex] >>> Character.SIZE);
             }
-            booking.lineMask |= 1 << (lineWord & 0xFF);
+            line.terms = (lineWord & TERMS_FLAG) == 0 ? 0 : words[wordIndex++];
+            booking.lineMask |= 1 << lineNumber;
             coachMask |= line.getCoachMask();
         }
         linesEndIndex = wordIndex;

@@ -6,6 +6,7 @@ import io.cinnabar.engine.partition.KeyedHash;
 import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Parts;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
@@ -215,6 +216,16 @@ public final class BookingTable {
         departure.image.clearBytes(
                 departure.root + RootLayout.DETAILS_BYTES_OFFSET, Parts.BOOKING_PART_COUNT * Integer.BYTES);
         index.drop(departure.getSegment());
+    }
+
+    /** Passes the lines of the holds that have expired, but still occupy their seats. It writes no state. */
+    void forEachExpiredLine(Consumer<Line> consumer) {
+        expiryQueue.forEachDue(departure.logTime, share -> {
+            read(share, expiredHold);
+            for (int remaining = expiredHold.lineMask; remaining != 0; remaining &= remaining - 1) {
+                consumer.accept(expiredHold.getFirstLine(remaining));
+            }
+        });
     }
 
     private void ignoreSeats(int share) {

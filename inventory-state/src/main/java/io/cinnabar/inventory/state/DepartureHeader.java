@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *  82  u8   coach count
  *  83  u8   class count
  *  84  u8   the columns of the seat matrix
- *  85  u8   whether the departure is cancelled, and whether any stop is
+ *  85  u8   whether the departure is cancelled, whether any stop is, and whether it has quotas
  *  86  u16  blocked seat count
  *  88  i32  definition hash
  *  92  i32  the {@link DefinitionBlock}, or 0 if the segment has only a history
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * 112  i64  the earliest time at which the train leaves a stop
  * 120  per coach: u16 the number of its first seat, u8 seat count - 1, u8 class index
  *      per stop: u8 pickup, drop-off and cancellation flags
- *      padding to 8 bytes, then the {@link SeatMatrix}
+ *      padding to 8 bytes, then the {@link SeatMatrix}, and the {@link QuotaTable} if any
  * </pre>
  *
  * A departure that an operator retired has counts and a retire time of 0, and as its close time the time until which it
@@ -54,9 +54,11 @@ public final class DepartureHeader {
     private static final int PICKUP_FLAG = 1;
     private static final int DROP_OFF_FLAG = 2;
     private static final int STOP_CANCELLED_FLAG = 4;
-    private static final int CANCELLATION_BYTE_INDEX = 5;
+    private static final int FLAGS_BYTE_INDEX = 5;
     private static final int WHOLE_CANCELLATION_FLAG = 1;
     private static final int STOP_CANCELLATION_FLAG = 2;
+    private static final int CANCELLATION_FLAGS = WHOLE_CANCELLATION_FLAG | STOP_CANCELLATION_FLAG;
+    private static final int QUOTAS_FLAG = 4;
     private static final Status[] STATUSES = Status.values();
 
     private final StoredDeparture departure;
@@ -191,8 +193,26 @@ public final class DepartureHeader {
         }
         int flags = (cancellation.isWhole() ? WHOLE_CANCELLATION_FLAG : 0)
                 | (cancellation.stopIndexes().isEmpty() ? 0 : STOP_CANCELLATION_FLAG);
-        departure.image.putByte(departure.root + COUNTS_OFFSET + CANCELLATION_BYTE_INDEX, (byte) flags);
+        writeFlags(CANCELLATION_FLAGS, flags);
+    }
+
+    private void writeFlags(int mask, int flags) {
+        departure.image.putByte(departure.root + COUNTS_OFFSET + FLAGS_BYTE_INDEX, (byte)
+                ((getCount(counts, FLAGS_BYTE_INDEX) & ~mask) | flags));
         refresh();
+    }
+
+    void setHasQuotas(boolean hasQuotas) {
+        writeFlags(QUOTAS_FLAG, hasQuotas ? QUOTAS_FLAG : 0);
+    }
+
+    public boolean hasQuotas() {
+        return (getCount(counts, FLAGS_BYTE_INDEX) & QUOTAS_FLAG) != 0;
+    }
+
+    /** Returns the offset in the image at which the seat matrix ends. */
+    int getMatrixEnd() {
+        return matrixOffset + getColumnCount() * getStopCount() * Long.BYTES;
     }
 
     /** Writes what remains of a departure that an operator retired, to a header that is zero. */
@@ -250,11 +270,11 @@ public final class DepartureHeader {
     }
 
     private boolean hasCancellation() {
-        return getCount(counts, CANCELLATION_BYTE_INDEX) != 0;
+        return (getCount(counts, FLAGS_BYTE_INDEX) & CANCELLATION_FLAGS) != 0;
     }
 
     private boolean isCancelled() {
-        return (getCount(counts, CANCELLATION_BYTE_INDEX) & WHOLE_CANCELLATION_FLAG) != 0;
+        return (getCount(counts, FLAGS_BYTE_INDEX) & WHOLE_CANCELLATION_FLAG) != 0;
     }
 
     /** Returns which cancellation affects a journey between these stops, or null. The stops need not exist. */

@@ -12,12 +12,13 @@ import io.cinnabar.protocol.inventory.DefinitionKey;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.InventoryEvent;
+import io.cinnabar.protocol.inventory.Quota;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes and emits the {@link InventoryEvent}s of one thread. Those of bookings allocate nothing. */
+/** Encodes and emits the {@link InventoryEvent}s of one thread. Those of bookings allocate only for terms. */
 public final class EventEmitter {
     private final ByteWriter event = new ByteWriter();
     private @Nullable ExecutionContext context;
@@ -62,7 +63,7 @@ public final class EventEmitter {
     void emitRemoval(EventType type, BookingDraft share, StoredDeparture departure) {
         if (isEnabled) {
             beginBooking(type, type == EventType.BOOKING_EXPIRED || !departure.exists(), share);
-            addLines(BEFORE_FLAG, share, departure.key, departure.getHeader().getDefinitionHash());
+            addLines(BEFORE_FLAG, share, departure, departure.getHeader().getDefinitionHash());
             getContext().emitEvent(event);
         }
     }
@@ -72,8 +73,8 @@ public final class EventEmitter {
             EventType type, BookingDraft before, int oldHash, BookingDraft after, StoredDeparture departure) {
         if (isEnabled) {
             beginBooking(type, false, after);
-            addLines(BEFORE_FLAG, before, departure.key, oldHash);
-            addLines(AFTER_FLAG, after, departure.key, departure.getHeader().getDefinitionHash());
+            addLines(BEFORE_FLAG, before, departure, oldHash);
+            addLines(AFTER_FLAG, after, departure, departure.getHeader().getDefinitionHash());
             getContext().emitEvent(event);
         }
     }
@@ -91,6 +92,9 @@ public final class EventEmitter {
         Varints.write(event, state.delayMinutes());
         state.cancellation().write(event);
         Arrays.stream(seats).forEach(event::writeShort);
+        if (type == EventType.DEPARTURE_QUOTAS_CHANGED) {
+            event.writeList(departure.getQuotas().listQuotas(), Quota::write);
+        }
         getContext().emitEvent(event);
     }
 
@@ -140,18 +144,19 @@ public final class EventEmitter {
         }
     }
 
-    private void addLines(int flags, BookingDraft share, long segmentKey, int definitionHash) {
+    private void addLines(int flags, BookingDraft share, StoredDeparture departure, int definitionHash) {
         for (int remaining = share.lineMask; remaining != 0; remaining &= remaining - 1) {
             int header = Integer.numberOfTrailingZeros(remaining) | flags;
-            addLine(header, share.getFirstLine(remaining), segmentKey, definitionHash);
+            addLine(header, share.getFirstLine(remaining), departure, definitionHash);
         }
     }
 
     private void addLine(int header, Line line, StoredDeparture departure) {
-        addLine(header, line, departure.key, departure.getHeader().getDefinitionHash());
+        addLine(header, line, departure, departure.getHeader().getDefinitionHash());
     }
 
-    private void addLine(int header, Line line, long segmentKey, int definitionHash) {
+    private void addLine(int header, Line line, StoredDeparture departure, int definitionHash) {
+        long segmentKey = departure.key;
         if (hasLine && segmentKey == lineSegmentKey && definitionHash == lineDefinitionHash) {
             event.writeByte(header);
         } else {
@@ -162,9 +167,13 @@ public final class EventEmitter {
             lineSegmentKey = segmentKey;
             lineDefinitionHash = definitionHash;
         }
-        event.writeShort(line.fromStop | line.toStop << Byte.SIZE).writeByte(line.seatCount);
+        event.writeShort(line.fromStop | line.toStop << Byte.SIZE)
+                .writeByte(line.seatCount | (line.terms == 0 ? 0 : InventoryEvent.TERMS_FLAG));
         for (int index = 0; index < line.seatCount; index++) {
             event.writeShort(line.seats[index]);
+        }
+        if (line.terms != 0) {
+            departure.describeTerms(line).write(event);
         }
     }
 

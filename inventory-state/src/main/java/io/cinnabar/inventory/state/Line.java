@@ -1,16 +1,25 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineTerms;
 import io.cinnabar.protocol.inventory.Seat;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** A reusable line of a booking: seats on one declared departure, for the legs from one stop to another. */
 public final class Line {
+    // The fields of {@link #terms}.
+    private static final int QUOTA_MASK = 0xFF;
+    private static final int WITHOUT_SEAT_SHIFT = 8;
+    private static final int WITHOUT_SEAT_MASK = 0xFF << WITHOUT_SEAT_SHIFT;
+
     public int keyIndex;
     public int fromStop;
     public int toStop;
     public int seatCount;
+
+    /** The stored form of its {@link LineTerms}, which is 0 if it has none. */
+    public int terms;
 
     /** Each is {@link #packSeat packed}. */
     public final char[] seats = new char[Limits.MAX_BOOKED_SEATS_PER_DEPARTURE];
@@ -33,8 +42,29 @@ public final class Line {
                 .toList();
     }
 
+    /** Returns its number in the departure's {@link QuotaTable}, or 0. */
+    public int getQuotaNumber() {
+        return terms & QUOTA_MASK;
+    }
+
+    public void setQuotaNumber(int number) {
+        terms = (terms & ~QUOTA_MASK) | number;
+    }
+
+    public int getWithoutSeatCount() {
+        return (terms & WITHOUT_SEAT_MASK) >>> WITHOUT_SEAT_SHIFT;
+    }
+
+    public void setWithoutSeatCount(int count) {
+        terms = (terms & ~WITHOUT_SEAT_MASK) | count << WITHOUT_SEAT_SHIFT;
+    }
+
+    public int countTickets() {
+        return seatCount + getWithoutSeatCount();
+    }
+
     public int getCoachMask() {
-        int coachMask = 0;
+        int coachMask = seatCount == 0 ? LineTerms.WITHOUT_SEAT_COACH_MASK : 0;
         for (int index = 0; index < seatCount; index++) {
             coachMask |= 1 << getCoachIndex(seats[index]);
         }
@@ -46,6 +76,7 @@ public final class Line {
         fromStop = source.fromStop;
         toStop = source.toStop;
         seatCount = source.seatCount;
+        terms = source.terms;
         System.arraycopy(source.seats, 0, seats, 0, seatCount);
     }
 }

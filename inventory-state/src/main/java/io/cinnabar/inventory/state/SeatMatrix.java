@@ -88,7 +88,14 @@ public final class SeatMatrix {
         }
     }
 
+    /** Also takes or returns the line's tickets, so each call must change the line's state. */
     public void setOccupied(Line line, boolean isOccupied) {
+        if (line.terms != 0) {
+            departure.getQuotas().addTickets(line, isOccupied ? 1 : -1);
+            if (line.seatCount == 0) {
+                return;
+            }
+        }
         int seatNumber = header.getSeatNumber(line.seats[0]);
         int column = seatNumber / Long.SIZE;
         long seats = 1L << seatNumber;

@@ -14,7 +14,11 @@ import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.EventType;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineTerms;
+import io.cinnabar.protocol.inventory.Quota;
+import java.util.Collections;
 import java.util.Objects;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +44,7 @@ public final class StoredDeparture {
     private final DepartureHeader header = new DepartureHeader(this);
     private final HistoryIndex historyIndex = new HistoryIndex(this);
     private final SeatMatrix seats;
+    private final QuotaTable quotas = new QuotaTable(this, header);
     private final BookingTable bookings;
     private final BookingDraft retiredShare;
     private final EventEmitter events;
@@ -96,6 +101,19 @@ public final class StoredDeparture {
         return seats;
     }
 
+    public QuotaTable getQuotas() {
+        return quotas;
+    }
+
+    /** Requires a line on this departure. */
+    public LineTerms describeTerms(Line line) {
+        return new LineTerms(
+                line.getQuotaNumber() == 0
+                        ? null
+                        : quotas.readQuota(line.getQuotaNumber()).name(),
+                line.getWithoutSeatCount());
+    }
+
     public BookingTable getBookings() {
         return bookings;
     }
@@ -113,7 +131,7 @@ public final class StoredDeparture {
     }
 
     /**
-     * Creates the departure, or replaces its definition. All seats are then free and not blocked, and the bookings stay
+     * Creates the departure, or replaces its definition. All seats are then free and not blocked, the quotas unused, and the bookings stay
      * as they are.
      */
     public void writeDefinition(DepartureDefinition definition, DepartureState state) {
@@ -121,10 +139,14 @@ public final class StoredDeparture {
     }
 
     public void writeDefinition(DepartureDefinition definition, DepartureState state, byte[] importRecord) {
+        SortedMap<Integer, Quota> keptQuotas = exists() ? quotas.readQuotas() : Collections.emptySortedMap();
         replaceRoot(DepartureHeader.getRootBytes(definition));
         image.putLong(root + RootLayout.RETIRED_TIME_OFFSET, 0);
         header.writeGeometry(definition);
         header.writeState(definition, state, importRecord);
+        if (!keptQuotas.isEmpty()) {
+            quotas.writeQuotas(keptQuotas, definition.getClasses());
+        }
         advanceRevision();
     }
 
@@ -265,6 +287,15 @@ public final class StoredDeparture {
             header.freeDefinitionBlock();
             freeRoot();
         }
+        image.putInt(newRoot + RootLayout.ROOT_BYTES_OFFSET, byteCount);
+        setRoot(newRoot);
+    }
+
+    /** Gives the root {@code byteCount} bytes, of which the first {@code keptBytes} keep their content and the others are zero. */
+    void resizeRoot(int byteCount, int keptBytes) {
+        int newRoot = image.allocate(byteCount);
+        image.moveBytes(root, newRoot, keptBytes);
+        freeRoot();
         image.putInt(newRoot + RootLayout.ROOT_BYTES_OFFSET, byteCount);
         setRoot(newRoot);
     }

@@ -8,10 +8,12 @@ import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.LineSeat;
+import io.cinnabar.protocol.inventory.LineTerms;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Sale;
 import io.cinnabar.protocol.inventory.Seat;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,13 +23,19 @@ import java.util.stream.IntStream;
 
 /** A booking of the naive model. All its departures share one instance. */
 final class ModelBooking {
-    record Line(ModelDeparture departure, int fromStop, int toStop, List<Seat> seats) {
+    record Line(ModelDeparture departure, int fromStop, int toStop, List<Seat> seats, LineTerms terms) {
+        int countTickets() {
+            return seats.size() + terms.withoutSeatCount();
+        }
+
         int getCoachMask() {
-            return seats.stream().mapToInt(seat -> 1 << seat.coachIndex()).reduce(0, (left, right) -> left | right);
+            return seats.isEmpty()
+                    ? 1
+                    : seats.stream().mapToInt(seat -> 1 << seat.coachIndex()).reduce(0, (left, right) -> left | right);
         }
 
         LineRequest toRequest() {
-            return new LineRequest.NamedSeats(departure.definition.id(), fromStop, toStop, seats);
+            return new LineRequest.BestAvailable(departure.definition.id(), fromStop, toStop, 0, countTickets());
         }
 
         LineSeat describeSeat(int lineNumber, Seat seat) {
@@ -36,7 +44,8 @@ final class ModelBooking {
         }
 
         BookedLine toBookedLine(int lineNumber, int definitionHash) {
-            return new BookedLine(lineNumber, departure.definition.id(), fromStop, toStop, seats, definitionHash);
+            return new BookedLine(
+                    lineNumber, departure.definition.id(), fromStop, toStop, seats, definitionHash, terms);
         }
     }
 
@@ -82,6 +91,8 @@ final class ModelBooking {
         List<LineSeat> seats = new ArrayList<>();
         lines.forEach(
                 (lineNumber, line) -> line.seats().forEach(seat -> seats.add(line.describeSeat(lineNumber, seat))));
+        lines.forEach((lineNumber, line) ->
+                seats.addAll(Collections.nCopies(line.terms().withoutSeatCount(), new LineSeat(lineNumber))));
         return seats;
     }
 
@@ -96,8 +107,9 @@ final class ModelBooking {
                 line.toStop(),
                 line.seats().stream()
                         .filter(seat -> remaining.contains(line.describeSeat(lineNumber, seat)))
-                        .toList()));
-        lines.values().removeIf(line -> line.seats().isEmpty());
+                        .toList(),
+                new LineTerms(line.terms().quota(), Collections.frequency(remaining, new LineSeat(lineNumber)))));
+        lines.values().removeIf(line -> line.countTickets() == 0);
     }
 
     boolean isLive(long now) {

@@ -14,7 +14,11 @@ import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Origin;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.LineTerms;
+import io.cinnabar.protocol.inventory.Quota;
+import io.cinnabar.protocol.inventory.QuotaChange;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
 import io.cinnabar.protocol.inventory.SeatMap;
@@ -39,6 +43,7 @@ import java.util.stream.Stream;
 /** A departure of the naive model. It derives the state of a seat from the bookings, every time. */
 final class ModelDeparture {
     final SortedMap<BookingId, ModelBooking> bookings = new TreeMap<>();
+    final SortedMap<String, Quota> quotas = new TreeMap<>();
     Set<Seat> blockedSeats = new HashSet<>();
     DepartureDefinition definition;
     Status status = Status.OPEN;
@@ -225,11 +230,101 @@ final class ModelDeparture {
                 .count();
     }
 
-    List<Seat> chooseSeats(LineRequest request, boolean isByOperator, long now) {
+    List<Quota.Usage> listQuotas(long now) {
+        return quotas.values().stream()
+                .map(quota -> new Quota.Usage(
+                        quota,
+                        IntStream.range(0, definition.stops().size() - 1)
+                                .mapToObj(leg -> countTickets(quota.name(), leg, now))
+                                .toList()))
+                .toList();
+    }
+
+    List<Quota.Count> countFreeTickets(int fromStop, int toStop, long now) {
+        return quotas.values().stream()
+                .map(quota -> new Quota.Count(
+                        quota.name(),
+                        quota.travelClass(),
+                        quota.withoutSeat(),
+                        countFreeTickets(quota, fromStop, toStop, now)))
+                .toList();
+    }
+
+    private int countFreeTickets(Quota quota, int fromStop, int toStop, long now) {
+        return IntStream.range(fromStop, toStop)
+                .map(leg -> Math.max(0, quota.limit() - countTickets(quota.name(), leg, now)))
+                .min()
+                .orElseThrow();
+    }
+
+    private int countTickets(String quota, int leg, long now) {
+        return listLiveBookings(now).stream()
+                .flatMap(booking -> listLines(booking).stream())
+                .filter(line -> quota.equals(line.terms().quota()) && line.fromStop() <= leg && leg < line.toStop())
+                .mapToInt(Line::countTickets)
+                .sum();
+    }
+
+    Change setQuotas(QuotaChange change, long now) {
+        change.quotas()
+                .forEach(quota -> rejectIf(
+                        quota.travelClass() != null && !definition.getClasses().contains(quota.travelClass()),
+                        Cause.CLASS_NOT_FOUND));
+        rejectIf(
+                listLiveBookings(now).stream()
+                        .flatMap(booking -> listLines(booking).stream())
+                        .map(line -> line.terms().quota())
+                        .filter(Objects::nonNull)
+                        .anyMatch(change.removedNames()::contains),
+                Cause.QUOTA_IN_USE);
+        Map<String, Quota> changed = new TreeMap<>(quotas);
+        change.removedNames().forEach(changed::remove);
+        change.quotas().forEach(quota -> changed.put(quota.name(), quota));
+        rejectIf(changed.size() > 64, Cause.TOO_MANY_QUOTAS);
+        if (changed.equals(quotas)) {
+            return Change.UNCHANGED;
+        }
+        quotas.clear();
+        quotas.putAll(changed);
+        return Change.UPDATED;
+    }
+
+    Line sellLine(LineRequest request, boolean isByOperator, long now) {
+        SaleOptions options = request.options();
+        Line line = new Line(
+                this,
+                request.fromStop(),
+                request.toStop(),
+                chooseSeats(request, isByOperator, now),
+                new LineTerms(options.quota(), options.withoutSeat() ? request.seatCount() : 0));
+        if (options.quota() != null) {
+            Quota quota = quotas.get(options.quota());
+            rejectIf(quota == null, Cause.QUOTA_NOT_FOUND);
+            rejectIf(
+                    quota.withoutSeat() != options.withoutSeat()
+                            || line.seats().stream()
+                                    .anyMatch(seat -> quota.travelClass() != null
+                                            && !quota.travelClass()
+                                                    .equals(definition
+                                                            .coaches()
+                                                            .get(seat.coachIndex())
+                                                            .travelClass())),
+                    Cause.QUOTA_NOT_APPLICABLE);
+            rejectIf(
+                    countFreeTickets(quota, line.fromStop(), line.toStop(), now) < line.countTickets(),
+                    Cause.QUOTA_EXHAUSTED);
+        }
+        return line;
+    }
+
+    private List<Seat> chooseSeats(LineRequest request, boolean isByOperator, long now) {
         checkDefinitionHash(request.definitionHash());
         checkRunning(request.fromStop(), request.toStop(), now);
         rejectIf(!isSalesOpen(now) && !isByOperator, Cause.SALES_CLOSED);
         checkRange(request.fromStop(), request.toStop());
+        if (request.options().withoutSeat()) {
+            return List.of();
+        }
         if (request instanceof LineRequest.NamedSeats named) {
             checkSeatsExist(named.seats());
             Set<Seat> takenSeats =
@@ -279,7 +374,7 @@ final class ModelDeparture {
                         : line.seats().stream()
                                 .map(seat -> matchBookedSeat(seat, replacement))
                                 .toList();
-                movedLines.put(line, new Line(this, fromStop, toStop, seats));
+                movedLines.put(line, new Line(this, fromStop, toStop, seats, line.terms()));
             }
         }
         List<Integer> newStops = List.copyOf(usedStops.values());

@@ -18,6 +18,7 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
+import io.cinnabar.protocol.inventory.DepartureQuotas;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Origin;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
@@ -25,6 +26,7 @@ import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
+import io.cinnabar.protocol.inventory.LineTerms;
 import io.cinnabar.protocol.inventory.ManifestPage;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
@@ -160,6 +162,7 @@ final class ModelInventory {
                 departure.delayMinutes,
                 departure.getCancellation(),
                 Set.copyOf(departure.blockedSeats),
+                Map.copyOf(departure.quotas),
                 departure.isSalesOpen(now));
     }
 
@@ -226,6 +229,7 @@ final class ModelInventory {
                 getDeparture(reseating.departure());
                 yield loadDeparture(reseating.definition(), null, reseating.assignments());
             }
+            case Command.SetQuotas setting -> getDeparture(setting.departure()).setQuotas(setting.change(), now);
             case Command.SetDelay delay -> setDelay(getDeparture(delay.departure()), delay.delayMinutes());
             case Command.RetireDeparture retire ->
                 retireDeparture(getDeparture(retire.departure()), retire.confirmedBookingCount());
@@ -244,6 +248,10 @@ final class ModelInventory {
                         .map(range -> toResult(() -> readTripState(range)))
                         .toList();
             case Query.GetTimeZones _ -> Map.copyOf(timeZones);
+            case Query.GetQuotas get ->
+                new DepartureQuotas(
+                        getDeparture(get.departure()).definition.computeHash(),
+                        getDeparture(get.departure()).listQuotas(now));
             case Query.GetImportFence _ -> fence;
             case Query.GetImportRecord get ->
                 ByteBuffer.wrap(get.departure() == null ? feedRecords : readImportRecord(get.departure()));
@@ -382,7 +390,7 @@ final class ModelInventory {
         }
         for (LineRequest line : command.lines()) {
             int mask = line instanceof LineRequest.NamedSeats named
-                    ? new Line(null, 0, 0, named.seats()).getCoachMask()
+                    ? new Line(null, 0, 0, named.seats(), LineTerms.NONE).getCoachMask()
                     : -1;
             masks.merge(line.departure().getSegmentKey(), mask, (left, right) -> left | right);
         }
@@ -437,7 +445,7 @@ final class ModelInventory {
         requests.forEach(request -> seatCounts.merge(request.departure(), request.seatCount(), Integer::sum));
         booking.lines.forEach((lineNumber, line) -> {
             if (!removedLines.contains(lineNumber)) {
-                seatCounts.merge(line.departure().definition.id(), line.seats().size(), Integer::sum);
+                seatCounts.merge(line.departure().definition.id(), line.countTickets(), Integer::sum);
             }
         });
         int lineCount = booking.lines.size() - removedLines.size() + requests.size();
@@ -464,11 +472,7 @@ final class ModelInventory {
         try {
             for (LineRequest request : command.lines()) {
                 ModelDeparture departure = getDeparture(request.departure());
-                Line line = new Line(
-                        departure,
-                        request.fromStop(),
-                        request.toStop(),
-                        departure.chooseSeats(request, command instanceof Command.Reaccommodate, now));
+                Line line = departure.sellLine(request, command instanceof Command.Reaccommodate, now);
                 int lineNumber = booking.addLine(line);
                 departure.bookings.put(booking.id, booking);
                 addedLines.add(line.toBookedLine(lineNumber, request.definitionHash()));
@@ -670,7 +674,8 @@ final class ModelInventory {
                 departure.isSalesOpen(now)
                         && !departure.hasLeft(range.fromStop(), now)
                         && !departure.isDisrupted(range.fromStop(), range.toStop()),
-                freeSeatCounts);
+                freeSeatCounts,
+                departure.countFreeTickets(range.fromStop(), range.toStop(), now));
     }
 
     private TripState readTripState(LegRange range) {

@@ -19,6 +19,9 @@ import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Quota;
+import io.cinnabar.protocol.inventory.QuotaChange;
+import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
 import io.cinnabar.protocol.inventory.Stop;
@@ -148,7 +151,8 @@ final class OperationGenerator {
     }
 
     Query<?> createQuery() {
-        return switch (random.nextInt(11)) {
+        return switch (random.nextInt(12)) {
+            case 11 -> new Query.GetQuotas(chooseOne(departures));
             case 10 ->
                 isChosen(20)
                         ? new Query.GetTimeZones()
@@ -228,7 +232,8 @@ final class OperationGenerator {
 
     private Command.DepartureCommand createDepartureCommand(DepartureId departure) {
         DepartureDefinition definition = getDefinition(departure);
-        return switch (random.nextInt(19)) {
+        return switch (random.nextInt(22)) {
+            case 19, 20, 21 -> new Command.SetQuotas(departure, createQuotaChange());
             case 15, 16 ->
                 new Command.SetCancelled(
                         departure,
@@ -268,6 +273,35 @@ final class OperationGenerator {
         };
     }
 
+    private QuotaChange createQuotaChange() {
+        List<Quota> quotas = new ArrayList<>();
+        List<String> removedNames = new ArrayList<>();
+        int firstNumber = isChosen(3) ? 2 : 0;
+        for (int number = firstNumber; number < (firstNumber == 0 ? 3 : 66); number++) {
+            boolean isWithoutSeat = isChosen(number == 0 ? 90 : 5);
+            if (firstNumber == 0 && isChosen(15)) {
+                removedNames.add("Q" + number);
+            } else {
+                String travelClass = isWithoutSeat || firstNumber > 0 || isChosen(70)
+                        ? null
+                        : chooseOne(List.of("standard", "first"));
+                quotas.add(new Quota("Q" + number, random.nextInt(isChosen(80) ? 8 : 200), travelClass, isWithoutSeat));
+            }
+        }
+        return new QuotaChange(quotas, removedNames);
+    }
+
+    private SaleOptions createOptions(DepartureId departure, boolean hasNamedSeats) {
+        boolean hasQuotas = model.findDeparture(departure)
+                .filter(found -> !found.quotas.isEmpty())
+                .isPresent();
+        if (!isChosen(hasQuotas ? 40 : 1)) {
+            return SaleOptions.NONE;
+        }
+        int number = isChosen(2) ? 65 : random.nextInt(3);
+        return new SaleOptions("Q" + number, !hasNamedSeats && isChosen(number == 0 ? 90 : 5));
+    }
+
     private Command.DepartureCommand createReseating(DepartureDefinition definition) {
         List<Seat> seats = new ModelDeparture(definition).listSeats();
         List<SeatAssignment> assignments = new ArrayList<>();
@@ -280,8 +314,7 @@ final class OperationGenerator {
                                         booking.id,
                                         booking.version + (isChosen(2) ? 1 : 0),
                                         lineNumber,
-                                        createList(
-                                                isChosen(2) ? 1 : line.seats().size(), () -> chooseOne(seats))));
+                                        createList(isChosen(2) ? 1 : line.countTickets(), () -> chooseOne(seats))));
                             }
                         })));
         return new Command.ReseatDeparture(definition, assignments);
@@ -399,7 +432,12 @@ final class OperationGenerator {
         int hash = createHash(definition);
         if (isChosen(40)) {
             return new LineRequest.NamedSeats(
-                    range.departure(), range.fromStop(), range.toStop(), createSeats(definition, maxSeatCount), hash);
+                    range.departure(),
+                    range.fromStop(),
+                    range.toStop(),
+                    createSeats(definition, maxSeatCount),
+                    hash,
+                    createOptions(range.departure(), true));
         }
         int classIndex =
                 random.nextInt(isChosen(3) ? 3 : definition.getClasses().size());
@@ -409,7 +447,8 @@ final class OperationGenerator {
                 range.toStop(),
                 classIndex,
                 1 + random.nextInt(maxSeatCount),
-                hash);
+                hash,
+                createOptions(range.departure(), false));
     }
 
     private LegRange createRange() {

@@ -31,7 +31,7 @@ public record Booking(
         return read(reader).addSale(reader);
     }
 
-    /** Reads all but the sale and the disrupted lines, which a replica writes after everything that release 0.2 reads. */
+    /** Reads all but the sale, the disrupted lines and the terms of the lines, which a replica writes after everything that release 0.2 reads. */
     static Booking read(ByteReader reader) {
         BookingReference reference = BookingReference.read(reader);
         BookingStatus status = BookingStatus.read(reader);
@@ -66,11 +66,20 @@ public record Booking(
             return this;
         }
         Sale storedSale = Sale.read(reader);
-        long lineMask = Varints.read(reader);
+        // The high half marks the lines whose terms follow.
+        long masks = Varints.read(reader);
+        long lineMask = Integer.toUnsignedLong((int) masks);
+        List<BookedLine> completeLines = masks == lineMask
+                ? lines
+                : lines.stream()
+                        .map(line -> (masks >>> (Integer.SIZE + line.lineNumber()) & 1) == 0
+                                ? line
+                                : line.withTerms(LineTerms.read(reader)))
+                        .toList();
         List<Integer> disrupted = lineMask == 0
                 ? List.of()
                 : BitSet.valueOf(new long[] {lineMask}).stream().boxed().toList();
-        return new Booking(reference, status, version, expiryTime, lines, details, storedSale, disrupted);
+        return new Booking(reference, status, version, expiryTime, completeLines, details, storedSale, disrupted);
     }
 
     @Override

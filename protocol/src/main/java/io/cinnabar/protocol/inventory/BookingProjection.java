@@ -10,7 +10,7 @@ import java.util.Map;
  */
 public final class BookingProjection {
     /** A line without its departure and definition, whose replacement emits an event only if it changes the line. */
-    public record Line(int lineNumber, int fromStop, int toStop, List<Seat> seats) {}
+    public record Line(int lineNumber, int fromStop, int toStop, List<Seat> seats, LineTerms terms) {}
 
     /** A booking with its lines on one departure. */
     public record Share(int version, long expiryTime, Sale sale, List<Line> lines) {
@@ -21,7 +21,8 @@ public final class BookingProjection {
                     booking.expiryTime(),
                     booking.sale(),
                     booking.lines().stream()
-                            .map(line -> new Line(line.lineNumber(), line.fromStop(), line.toStop(), line.seats()))
+                            .map(line -> new Line(
+                                    line.lineNumber(), line.fromStop(), line.toStop(), line.seats(), line.terms()))
                             .toList());
         }
     }
@@ -99,7 +100,7 @@ public final class BookingProjection {
     private static List<Line> selectLines(List<InventoryEvent.Line> lines, long segmentKey) {
         return lines.stream()
                 .filter(line -> line.definition().segmentKey() == segmentKey)
-                .map(line -> new Line(line.lineNumber(), line.fromStop(), line.toStop(), line.seats()))
+                .map(line -> new Line(line.lineNumber(), line.fromStop(), line.toStop(), line.seats(), line.terms()))
                 .toList();
     }
 }

@@ -836,6 +836,19 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         }
     }
 
+    /** Changes quotas, which no definition or import does. A limit below the tickets in use only stops further sales. */
+    record SetQuotas(DepartureId departure, QuotaChange change) implements DepartureCommand {
+        @Override
+        public Opcode getOpcode() {
+            return Opcode.SET_QUOTAS;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer, DeclaredKeys keys) {
+            change.write(writer);
+        }
+    }
+
     /** Opens or closes sales. */
     record SetSalesOpen(DepartureId departure, boolean open) implements DepartureCommand {
         @Override

@@ -26,6 +26,7 @@ final class EventDecoder {
         if (TYPES[ordinal].isAboutBooking()) {
             return decodeBookingEvent(cursor, TYPES[ordinal], tokenName, reader);
         }
+        boolean hasQuotas = TYPES[ordinal] == EventType.DEPARTURE_QUOTAS_CHANGED;
         return new InventoryEvent.DepartureEvent(
                 cursor,
                 TYPES[ordinal],
@@ -34,7 +35,8 @@ final class EventDecoder {
                 reader.readEnum(STATUSES),
                 (int) Varints.read(reader),
                 Cancellation.read(reader),
-                Seat.readAll(reader, reader.getRemaining() / Short.BYTES));
+                hasQuotas ? List.of() : Seat.readAll(reader, reader.getRemaining() / Short.BYTES),
+                hasQuotas ? reader.readList(Quota::read) : List.of());
     }
 
     private static InventoryEvent decodeBookingEvent(
@@ -54,12 +56,16 @@ final class EventDecoder {
             if (definition == null || (lineFlags & InventoryEvent.DEFINITION_FLAG) != 0) {
                 definition = new DefinitionKey(reader.readLong(), reader.readInt());
             }
+            int fromStop = reader.readUnsignedByte();
+            int toStop = reader.readUnsignedByte();
+            int countField = reader.readUnsignedByte();
             Line line = new Line(
                     lineFlags % Limits.MAX_LINES_PER_BOOKING,
                     definition,
-                    reader.readUnsignedByte(),
-                    reader.readUnsignedByte(),
-                    Seat.readAll(reader, reader.readUnsignedByte()));
+                    fromStop,
+                    toStop,
+                    Seat.readAll(reader, countField & ~InventoryEvent.TERMS_FLAG),
+                    (countField & InventoryEvent.TERMS_FLAG) == 0 ? LineTerms.NONE : LineTerms.read(reader));
             if ((lineFlags & InventoryEvent.BEFORE_FLAG) != 0) {
                 linesBefore.add(line);
             }

@@ -32,7 +32,8 @@ public enum EventType {
     /** A swap of one departure's coaches gives the lines other seats. */
     BOOKING_RESEATED,
     /** The lines of a hold have changed. Those of a purchase are exchanged or cancelled. */
-    BOOKING_AMENDED;
+    BOOKING_AMENDED,
+    DEPARTURE_QUOTAS_CHANGED;
 
     private final boolean isAboutBooking = name().startsWith("BOOKING_");
 

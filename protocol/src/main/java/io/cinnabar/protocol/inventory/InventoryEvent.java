@@ -19,8 +19,8 @@ import java.util.stream.Stream;
  *            if it has a sale time: varint, its age in seconds
  *            unless the caller is the seller: u8 length, the seller
  *            to the end, per line: u8 line number and flags, [i64 segment key, i32 definition hash],
- *                                  u8 fromStop, u8 toStop, u8 seat count, u16 seats
- * departure  i64 segment key, i32 definition hash, u8 status, varint delay, {@link Cancellation}, and to the end u16 seats
+ *                                  u8 fromStop, u8 toStop, u8 seat count and flag, u16 seats, [{@link LineTerms}]
+ * departure  i64 segment key, i32 definition hash, u8 status, varint delay, {@link Cancellation}, and to the end u16 seats or the quotas
  * </pre>
  */
 public sealed interface InventoryEvent {
@@ -40,6 +40,9 @@ public sealed interface InventoryEvent {
     int AFTER_FLAG = 0x40;
     int DEFINITION_FLAG = 0x80;
 
+    /** In the seat count of a line. */
+    int TERMS_FLAG = 0x80;
+
     /** Returns the cursor after this event, which has its log time. */
     EventCursor cursor();
 
@@ -51,11 +54,12 @@ public sealed interface InventoryEvent {
     /** Returns the definitions that the event's indexes refer to. They may repeat. */
     List<DefinitionKey> listDefinitions();
 
-    /** Returns the number of seats that the event names. */
+    /** Returns the number of seats and quotas that the event names. */
     int countSeats();
 
     /** Seats of a booking on one departure. */
-    record Line(int lineNumber, DefinitionKey definition, int fromStop, int toStop, List<Seat> seats) {}
+    record Line(
+            int lineNumber, DefinitionKey definition, int fromStop, int toStop, List<Seat> seats, LineTerms terms) {}
 
     /**
      * A change of a booking.
@@ -82,7 +86,9 @@ public sealed interface InventoryEvent {
             Map<Long, Integer> coachMasks = new HashMap<>();
             for (Line line : linesAfter.isEmpty() ? linesBefore : linesAfter) {
                 coachMasks.merge(
-                        line.definition.segmentKey(), Seat.getCoachMask(line.seats), (first, second) -> first | second);
+                        line.definition.segmentKey(),
+                        line.seats.isEmpty() ? LineTerms.WITHOUT_SEAT_COACH_MASK : Seat.getCoachMask(line.seats),
+                        (first, second) -> first | second);
             }
             List<BookingReference.Key> keys = new ArrayList<>();
             coachMasks.forEach((segmentKey, coachMask) -> keys.add(new BookingReference.Key(segmentKey, coachMask)));
@@ -109,6 +115,7 @@ public sealed interface InventoryEvent {
      * A change of a departure, with its state afterwards.
      *
      * @param seats those that were blocked or unblocked
+     * @param quotas all of them if they changed, and otherwise none
      */
     record DepartureEvent(
             EventCursor cursor,
@@ -118,7 +125,8 @@ public sealed interface InventoryEvent {
             DepartureState.Status status,
             int delayMinutes,
             Cancellation cancellation,
-            List<Seat> seats)
+            List<Seat> seats,
+            List<Quota> quotas)
             implements InventoryEvent {
         @Override
         public List<DefinitionKey> listDefinitions() {
@@ -127,7 +135,7 @@ public sealed interface InventoryEvent {
 
         @Override
         public int countSeats() {
-            return seats.size();
+            return seats.size() + quotas.size();
         }
     }
 

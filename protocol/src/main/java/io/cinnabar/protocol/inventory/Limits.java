@@ -64,6 +64,9 @@ public final class Limits {
     /** The lines that one command gives other seats. */
     public static final int MAX_SEAT_ASSIGNMENTS = 8192;
 
+    public static final int MAX_QUOTAS = 64;
+    public static final int MAX_QUOTA_LIMIT = 100_000;
+
     public static final int MAX_AVAILABILITY_RANGES = 64;
     public static final int MAX_MANIFEST_PAGE_BOOKINGS = MAX_SEATS_PER_DEPARTURE;
 

@@ -4,12 +4,19 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 
-/** A seat of one line of a booking, by the exact labels that the booking shows. */
+/** A seat of one line of a booking, by the exact labels that the booking shows. Both are empty for a ticket without a seat. */
 public record LineSeat(int lineNumber, String coach, String seat) {
     public LineSeat {
         Limits.checkRange("lineNumber", lineNumber, 0, Limits.MAX_LINES_PER_BOOKING - 1);
-        Limits.checkLabel("coach label", coach);
-        Limits.checkLabel("seat label", seat);
+        if (!coach.isEmpty() || !seat.isEmpty()) {
+            Limits.checkLabel("coach label", coach);
+            Limits.checkLabel("seat label", seat);
+        }
+    }
+
+    /** Creates one of the tickets of a line without seats. */
+    public LineSeat(int lineNumber) {
+        this(lineNumber, "", "");
     }
 
     void write(ByteWriter writer) {

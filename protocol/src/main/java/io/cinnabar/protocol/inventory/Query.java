@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
 
         @Override
         public Result<List<Result<Availability>>> decodeResult(ByteReader reader) {
-            return decodeRanges(reader, ranges, Availability::read);
+            return decodeRanges(reader, ranges, Availability::read, Availability::addQuotas);
         }
     }
 
@@ -78,7 +79,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
 
         @Override
         public Result<List<Result<TripState>>> decodeResult(ByteReader reader) {
-            return decodeRanges(reader, ranges, TripState::read);
+            return decodeRanges(reader, ranges, TripState::read, TripState::addQuotas);
         }
     }
 
@@ -94,6 +95,19 @@ public sealed interface Query<T> extends Operation<Result<T>> {
         @Override
         public Result<Map<String, String>> decodeResult(ByteReader reader) {
             return ResultCodec.readResult(reader, TimeZones::decode);
+        }
+    }
+
+    /** Reads a departure's quotas, with their use on each leg. */
+    record GetQuotas(DepartureId departure) implements Query<DepartureQuotas> {
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            Envelope.end(writer, beginEnvelope(writer, departure, Envelope.ALL_PARTS, Opcode.GET_QUOTAS));
+        }
+
+        @Override
+        public Result<DepartureQuotas> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, DepartureQuotas::read);
         }
     }
 
@@ -268,11 +282,20 @@ public sealed interface Query<T> extends Operation<Result<T>> {
         Envelope.end(writer, offset);
     }
 
+    /** The quotas of the accepted ranges come last, where release 0.2 ignores them, and only if there are any. */
     private static <T> Result<List<Result<T>>> decodeRanges(
-            ByteReader reader, List<LegRange> ranges, Function<ByteReader, T> valueDecoder) {
+            ByteReader reader,
+            List<LegRange> ranges,
+            Function<ByteReader, T> valueDecoder,
+            BiFunction<T, ByteReader, T> quotaDecoder) {
         List<Result<T>> results = new ArrayList<>(ranges.size());
         for (int index = 0; index < ranges.size(); index++) {
             results.add(ResultCodec.readResult(reader, valueDecoder));
+        }
+        if (reader.getRemaining() > 0) {
+            results.replaceAll(result -> result.isAccepted()
+                    ? new Result.Accepted<>(quotaDecoder.apply(result.getValue(), reader))
+                    : result);
         }
         return new Result.Accepted<>(Collections.unmodifiableList(results));
     }

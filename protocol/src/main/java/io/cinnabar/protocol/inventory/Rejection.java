@@ -58,7 +58,12 @@ public record Rejection(
         DEPARTURE_CANCELLED("the departure is cancelled"),
         STOP_CANCELLED("the train's call at the first or last stop of the range is cancelled"),
         SEAT_NOT_BOOKED("the line does not have a seat with these labels"),
-        HOLD_NOT_FOUND("the hold whose lines the booking should get does not exist");
+        HOLD_NOT_FOUND("the hold whose lines the booking should get does not exist"),
+        QUOTA_NOT_FOUND("the departure has no such quota"),
+        QUOTA_NOT_APPLICABLE("the quota is for another class, or differs in whether its tickets have seats"),
+        QUOTA_EXHAUSTED("the quota has too few tickets left on a leg of the range"),
+        QUOTA_IN_USE("a quota to remove has sold or held tickets; set its limit to 0 instead"),
+        TOO_MANY_QUOTAS("the departure would have more than 64 quotas");
 
         private final String description;
 

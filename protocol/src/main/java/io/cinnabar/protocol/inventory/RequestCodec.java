@@ -48,15 +48,17 @@ final class RequestCodec {
 
     /**
      * Writes a u8 count, and for each line: u8 flags and key index, i32 definitionHash if flagged, u8 fromStop, u8 toStop,
-     * u8 seatCount, then u8 classIndex or u16 seats.
+     * u8 seatCount, then u8 classIndex or u16 seats, and the options if flagged.
      */
     static void writeLines(ByteWriter writer, List<LineRequest> lines, DeclaredKeys keys) {
         writer.writeByte(lines.size());
         for (int index = 0; index < lines.size(); index++) {
             LineRequest line = lines.get(index);
+            boolean hasOptions = !line.options().equals(SaleOptions.NONE);
             boolean hasHash = line.definitionHash() != DepartureDefinition.ANY_HASH;
             writer.writeByte(keys.indexOf(line.departure().getSegmentKey())
                     | (line instanceof LineRequest.BestAvailable ? LineRequest.BEST_AVAILABLE_FLAG : 0)
+                    | (hasOptions ? LineRequest.OPTIONS_FLAG : 0)
                     | (hasHash ? LineRequest.DEFINITION_HASH_FLAG : 0));
             if (hasHash) {
                 writer.writeInt(line.definitionHash());
@@ -66,6 +68,9 @@ final class RequestCodec {
                 Seat.writeAll(writer, named.seats());
             } else {
                 writer.writeByte(((LineRequest.BestAvailable) line).classIndex());
+            }
+            if (hasOptions) {
+                line.options().write(writer);
             }
         }
     }

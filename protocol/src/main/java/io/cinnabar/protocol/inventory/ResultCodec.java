@@ -38,9 +38,15 @@ final class ResultCodec {
             int lineNumber = reader.readUnsignedByte();
             List<Seat> seats = line instanceof LineRequest.NamedSeats named
                     ? named.seats()
-                    : Seat.readAll(reader, line.seatCount());
+                    : Seat.readAll(reader, line.options().withoutSeat() ? 0 : line.seatCount());
             addedLines[index] = new BookedLine(
-                    lineNumber, line.departure(), line.fromStop(), line.toStop(), seats, line.definitionHash());
+                    lineNumber,
+                    line.departure(),
+                    line.fromStop(),
+                    line.toStop(),
+                    seats,
+                    line.definitionHash(),
+                    line.options().toTerms(line.seatCount()));
         }
         return new Receipt(reference, status, version, expiryTime, List.of(addedLines));
     }

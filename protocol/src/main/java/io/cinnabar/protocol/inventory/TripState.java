@@ -13,4 +13,8 @@ public record TripState(Availability availability, int delayMinutes, boolean isC
         return new TripState(
                 Availability.read(reader), (int) Varints.read(reader), reader.readBoolean(), reader.readBoolean());
     }
+
+    TripState addQuotas(ByteReader reader) {
+        return new TripState(availability.addQuotas(reader), delayMinutes, isCancelled, isWithdrawn);
+    }
 }

@@ -99,6 +99,7 @@ class InventoryApiTests {
         for (String action : List.of("checkpoint", "digest", "transfer-leadership")) {
             client.post("/v1/admin/" + action, "{}").expectStatus(202);
         }
+        sellQuotas();
         amendBooking();
         searchTrips();
         manageDisruption();
@@ -166,6 +167,32 @@ class InventoryApiTests {
         client.post(booking + "/exchange-for-hold", exchange.formatted(4, hold)).expectProblem(404, "hold-not-found");
         assertThat(client.get(booking).expectStatus(200).findValuesAsString("coach"))
                 .containsExactly("B", "B", "A");
+    }
+
+    private void sellQuotas() {
+        String departure = client.loadDeparture("Q1");
+        client.post(departure + "/quotas", "{}").expectProblem(400, "invalid-request");
+        client.post(
+                        departure + "/quotas",
+                        "{'set': [{'name': 'saver', 'limit': 2, 'travel_class': 'second'}, {'name': 'bicycle', 'limit': 3, 'without_seat': true}]}")
+                .expectStatus(200);
+        String sale = "{'lines': [%s, %s]}"
+                .formatted(
+                        formatLine("Q1", "'seat_count': 2, 'quota': 'saver'"),
+                        formatLine("Q1", "'seat_count': 2, 'quota': 'bicycle', 'without_seat': true"));
+        ApiClient.Reply bought = client.post("/v1/bookings", sale);
+        String booking = bought.getHeader("location");
+        assertThat(client.get(booking).expectStatus(200).get("lines"))
+                .isEqualTo(bought.expectStatus(201).get("added_lines"));
+        client.post("/v1/bookings", sale).expectProblem(409, "quota-exhausted");
+        client.post("/v1/bookings", sale.replace("saver", "Saver")).expectProblem(422, "quota-not-found");
+        client.post(departure + "/quotas", "{'remove': ['saver']}").expectProblem(409, "quota-in-use");
+        client.post(booking + "/cancel", "{'expected_version': 1, 'seats': [{'line_number': 1}]}")
+                .expectStatus(200);
+        assertThat(client.get(departure + "/availability").expectStatus(200).findValuesAsString("free_count"))
+                .containsExactly("2", "0");
+        assertThat(client.get(departure + "/quotas").expectStatus(200).at("/quotas/1/used_counts"))
+                .hasToString("[2,2]");
     }
 
     private void manageDisruption() {

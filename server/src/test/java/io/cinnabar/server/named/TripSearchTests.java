@@ -103,7 +103,8 @@ class TripSearchTests extends NamedInventoryTestBase {
                         false,
                         List.of(
                                 new NamedAvailability.ClassCount("first", 8, 8),
-                                new NamedAvailability.ClassCount("second", 11, 12))));
+                                new NamedAvailability.ClassCount("second", 11, 12)),
+                        null));
 
         operate(new Command.WithdrawDeparture(
                 id,

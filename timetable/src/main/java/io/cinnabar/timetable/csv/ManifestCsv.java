@@ -4,13 +4,14 @@ import io.cinnabar.client.named.NamedBooking;
 import io.cinnabar.client.named.NamedLine;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
 
-/** Writes a manifest with one row per seat, in a form that a spreadsheet opens without running any cell as a formula. */
+/** Writes a manifest with one row per seat or ticket without one, in a form that a spreadsheet opens without running any cell as a formula. */
 public final class ManifestCsv {
     private static final String FORMULA_START_CHARACTERS = "=+-@\uFF1D\uFF0B\uFF0D\uFF20";
 
@@ -40,7 +41,8 @@ public final class ManifestCsv {
                 "details",
                 "details_base64",
                 "sale_time",
-                "seller");
+                "seller",
+                "quota");
     }
 
     /** Writes the details only in the booking's first row: as text if they are text, otherwise as Base64. */
@@ -50,7 +52,9 @@ public final class ManifestCsv {
         String encodedDetails =
                 text.isPresent() ? "" : escapeFormula(Base64.getEncoder().encodeToString(booking.details()));
         for (NamedLine line : booking.lines()) {
-            for (NamedLine.BookedSeat seat : line.seats()) {
+            for (NamedLine.BookedSeat seat : line.seats().isEmpty()
+                    ? Collections.nCopies(line.countTickets(), new NamedLine.BookedSeat("", "", ""))
+                    : line.seats()) {
                 printer.printRecord(
                         booking.id(),
                         booking.reference(),
@@ -69,7 +73,8 @@ public final class ManifestCsv {
                         details,
                         encodedDetails,
                         Objects.toString(booking.saleTime(), ""),
-                        Objects.toString(booking.seller(), ""));
+                        Objects.toString(booking.seller(), ""),
+                        escapeFormula(Objects.toString(line.quota(), "")));
                 details = "";
                 encodedDetails = "";
             }

@@ -6,6 +6,7 @@ import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
+import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.storage.LogEntry;
@@ -48,6 +49,8 @@ final class InventoryLedger {
             if (command instanceof Command.RetireDeparture) {
                 seats.removeDeparture(departureCommand.departure());
                 bookings.removeDeparture(departureCommand.departure());
+            } else if (command instanceof Command.SetQuotas setting) {
+                seats.recordQuotas(setting);
             } else if (command instanceof Command.LoadDeparture(DepartureDefinition definition)) {
                 seats.checkDefinition(definition, logTime);
             } else if (command instanceof Command.ReseatDeparture reseating
@@ -68,8 +71,8 @@ final class InventoryLedger {
         }
         List<BookedLine> lines = new ArrayList<>();
         for (DescribedReceipt.Line line : described.addedLines()) {
-            DepartureDefinition definition =
-                    departures.getDefinition(command.lines().get(lines.size()).departure());
+            LineRequest request = command.lines().get(lines.size());
+            DepartureDefinition definition = departures.getDefinition(request.departure());
             lines.add(new BookedLine(
                     line.lineNumber(),
                     definition.id(),
@@ -78,7 +81,8 @@ final class InventoryLedger {
                     line.seats().stream()
                             .map(seat -> Objects.requireNonNull(definition.findSeat(seat.coach(), seat.seat())))
                             .toList(),
-                    definition.computeHash()));
+                    definition.computeHash(),
+                    request.options().toTerms(request.seatCount())));
         }
         BookingReference reference = described.reference();
         return new Receipt(

@@ -8,6 +8,7 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.LineSeat;
+import io.cinnabar.protocol.inventory.LineTerms;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
@@ -26,12 +27,22 @@ import java.util.function.Function;
 /** Who has which seat, derived from receipts alone, so that it shares no logic with the inventory. */
 final class SeatLedger {
     /** By names, because a new definition changes the indexes. */
-    private record Claim(BookingId bookingId, int lineNumber, String fromCode, String toCode, List<SeatName> seats) {}
+    private record Claim(
+            BookingId bookingId,
+            int lineNumber,
+            String fromCode,
+            String toCode,
+            List<SeatName> seats,
+            LineTerms terms) {}
 
-    private record SeatName(String coachLabel, String seatLabel) {}
+    private record SeatName(String coachLabel, String seatLabel) {
+        /** Stands for a ticket without a seat. */
+        static final SeatName NONE = new SeatName("", "");
+    }
 
     private final Map<DepartureId, List<Claim>> claimsByDeparture = new HashMap<>();
     private final Map<BookingId, Long> expiryTimes = new HashMap<>();
+    private final Map<DepartureId, Map<String, Integer>> quotaLimits = new HashMap<>();
     private final Counters counters;
 
     SeatLedger(Counters counters) {
@@ -65,7 +76,35 @@ final class SeatLedger {
             transferClaims(exchange.hold().id(), id, logTime);
         }
         expiryTimes.put(id, receipt.status() == BookingStatus.PURCHASED ? Long.MAX_VALUE : receipt.expiryTime());
-        receipt.addedLines().forEach(line -> addClaim(id, line, definitions.apply(line.departure()), logTime));
+        for (BookedLine line : receipt.addedLines()) {
+            addClaim(id, line, definitions.apply(line.departure()), logTime);
+            checkQuota(line, definitions.apply(line.departure()), logTime);
+        }
+    }
+
+    void recordQuotas(Command.SetQuotas command) {
+        command.change()
+                .quotas()
+                .forEach(quota -> quotaLimits
+                        .computeIfAbsent(command.departure(), _ -> new HashMap<>())
+                        .put(quota.name(), quota.limit()));
+    }
+
+    private void checkQuota(BookedLine line, DepartureDefinition definition, long logTime) {
+        String quota = line.terms().quota();
+        for (int leg = line.fromStop(); quota != null && leg < line.toStop(); leg++) {
+            int usedCount = 0;
+            for (Claim claim : getLiveClaims(line.departure(), logTime)) {
+                boolean isCounted = quota.equals(claim.terms.quota())
+                        && definition.findStop(claim.fromCode, 0) <= leg
+                        && leg < definition.findStop(claim.toCode, 0);
+                usedCount += isCounted ? claim.seats.size() : 0;
+            }
+            if (usedCount > quotaLimits.getOrDefault(line.departure(), Map.of()).getOrDefault(quota, 0)) {
+                throw Invariant.NO_SEAT_SOLD_TWICE.createViolation(
+                        "line=%s takes its quota to usedCount=%d on leg=%d, above its limit", line, usedCount, leg);
+            }
+        }
     }
 
     /** Returns the departures on which a booking has seats. */
@@ -91,11 +130,11 @@ final class SeatLedger {
                 .findFirst()
                 .orElseThrow(() -> Invariant.BOOKING_MATCHES_RECEIPTS.createViolation(
                         "booking=%s did not have the cancelled %s", id, seat));
-        List<SeatName> keptSeats =
-                claim.seats.stream().filter(other -> !other.equals(name)).toList();
+        List<SeatName> keptSeats = new ArrayList<>(claim.seats);
+        keptSeats.remove(name);
         for (List<Claim> claims : claimsByDeparture.values()) {
             if (claims.remove(claim) && !keptSeats.isEmpty()) {
-                claims.add(new Claim(id, claim.lineNumber, claim.fromCode, claim.toCode, keptSeats));
+                claims.add(new Claim(id, claim.lineNumber, claim.fromCode, claim.toCode, keptSeats, claim.terms));
             }
         }
     }
@@ -109,7 +148,8 @@ final class SeatLedger {
         for (Claim claim : listClaims(holdId)) {
             BitSet usedNumbers = new BitSet();
             listClaims(id).forEach(other -> usedNumbers.set(other.lineNumber));
-            Claim moved = new Claim(id, usedNumbers.nextClearBit(0), claim.fromCode, claim.toCode, claim.seats);
+            Claim moved =
+                    new Claim(id, usedNumbers.nextClearBit(0), claim.fromCode, claim.toCode, claim.seats, claim.terms);
             claimsByDeparture.values().forEach(claims -> Collections.replaceAll(claims, claim, moved));
         }
         expiryTimes.remove(holdId);
@@ -139,7 +179,8 @@ final class SeatLedger {
                         definition.findStop(old.fromCode, 0),
                         definition.findStop(old.toCode, 0),
                         assignment.seats(),
-                        definition.computeHash()),
+                        definition.computeHash(),
+                        old.terms),
                 definition,
                 logTime));
         checkDefinition(definition, logTime);
@@ -147,12 +188,15 @@ final class SeatLedger {
 
     void removeDeparture(DepartureId departure) {
         claimsByDeparture.remove(departure);
+        quotaLimits.remove(departure);
     }
 
     /** Checks that an accepted definition has the seats of all live bookings. */
     void checkDefinition(DepartureDefinition definition, long logTime) {
         for (Claim claim : getLiveClaims(definition.id(), logTime)) {
-            if (claim.seats.stream().anyMatch(seat -> definition.findSeat(seat.coachLabel, seat.seatLabel) == null)) {
+            if (claim.seats.stream()
+                    .anyMatch(seat -> !seat.equals(SeatName.NONE)
+                            && definition.findSeat(seat.coachLabel, seat.seatLabel) == null)) {
                 throw Invariant.BOOKING_MATCHES_RECEIPTS.createViolation(
                         "the new definition of departure=%s drops a seat of %s", definition.id(), claim);
             }
@@ -165,10 +209,16 @@ final class SeatLedger {
                 line.lineNumber(),
                 definition.stops().get(line.fromStop()).code(),
                 definition.stops().get(line.toStop()).code(),
-                line.seats().stream().map(seat -> getSeatName(definition, seat)).toList());
+                line.seats().isEmpty()
+                        ? Collections.nCopies(line.countTickets(), SeatName.NONE)
+                        : line.seats().stream()
+                                .map(seat -> getSeatName(definition, seat))
+                                .toList(),
+                line.terms());
         List<Claim> claims = getLiveClaims(line.departure(), logTime);
         for (Claim other : claims) {
-            if (!Collections.disjoint(other.seats, claim.seats)
+            if (!line.seats().isEmpty()
+                    && !Collections.disjoint(other.seats, claim.seats)
                     && definition.findStop(other.fromCode, 0) < line.toStop()
                     && line.fromStop() < definition.findStop(other.toCode, 0)) {
                 throw Invariant.NO_SEAT_SOLD_TWICE.createViolation(

@@ -21,9 +21,12 @@ import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.inventory.Quota;
+import io.cinnabar.protocol.inventory.QuotaChange;
 import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
 import io.cinnabar.protocol.inventory.Stop;
@@ -99,6 +102,7 @@ public final class Workload {
                 .toList();
         lastRetiredDeparture = departures.getFirst();
         departures.forEach(departure -> plannedCommands.add(createLoadCommand(departure)));
+        plannedCommands.add(drawQuotas(departures.getFirst()));
     }
 
     public static DepartureId createDepartureId(String train) {
@@ -163,6 +167,10 @@ public final class Workload {
                     case 0 -> new Query.GetTripStates(ranges);
                     case 1 ->
                         ranges.getLast().fromStop() == 0 ? new Query.GetTimeZones() : new Query.GetAvailability(ranges);
+                    case 2 ->
+                        ranges.getLast().fromStop() == 0
+                                ? new Query.GetQuotas(departures.getFirst())
+                                : new Query.GetAvailability(ranges);
                     default -> new Query.GetAvailability(ranges);
                 };
             }
@@ -225,7 +233,8 @@ public final class Workload {
 
     private Command.DepartureCommand drawDepartureCommand() {
         DepartureId departure = context.drawElement(departures);
-        return switch (random.nextInt(6)) {
+        return switch (random.nextInt(7)) {
+            case 6 -> drawQuotas(departure);
             case 4 -> drawCancellation(departure);
             case 5 -> new Command.ReseatDeparture(drawDefinition(departure), drawAssignments(departure));
             case 0 -> {
@@ -243,6 +252,16 @@ public final class Workload {
                 yield new Command.LoadDeparture(drawDefinition(departure));
             }
         };
+    }
+
+    private Command.DepartureCommand drawQuotas(DepartureId departure) {
+        return new Command.SetQuotas(
+                departure,
+                new QuotaChange(
+                        List.of(
+                                new Quota("saver", random.nextInt(8), null, false),
+                                new Quota("bicycle", random.nextInt(8), null, true)),
+                        List.of()));
     }
 
     /** Some bookings are updated or moved before the departure is reinstated. */
@@ -344,6 +363,9 @@ public final class Workload {
     }
 
     private LineSeat describeFirstSeat(BookedLine line) {
+        if (line.seats().isEmpty()) {
+            return new LineSeat(line.lineNumber());
+        }
         Seat seat = line.seats().getFirst();
         Coach coach = context.oracle()
                 .readState(new Query.GetDeparture(line.departure()))
@@ -360,6 +382,18 @@ public final class Workload {
 
     private LineRequest drawLine() {
         LegRange range = drawRange();
+        if (range.departure().equals(departures.getFirst()) && random.nextInt(4) == 0) {
+            SaleOptions options =
+                    random.nextBoolean() ? new SaleOptions("saver", false) : new SaleOptions("bicycle", true);
+            return new LineRequest.BestAvailable(
+                    range.departure(),
+                    range.fromStop(),
+                    range.toStop(),
+                    1,
+                    random.nextInt(1, 3),
+                    DepartureDefinition.ANY_HASH,
+                    options);
+        }
         return random.nextBoolean()
                 ? new LineRequest.NamedSeats(range.departure(), range.fromStop(), range.toStop(), List.of(drawSeat()))
                 : new LineRequest.BestAvailable(

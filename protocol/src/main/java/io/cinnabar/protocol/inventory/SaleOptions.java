@@ -1,0 +1,54 @@
+package io.cinnabar.protocol.inventory;
+
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link LineRequest} asks for beyond its seats.
+ *
+ * @param quota the exact name of the quota from which it takes a ticket for each seat, or null
+ * @param withoutSeat whether it takes only the quota's tickets. The line must be best available, and its class is ignored.
+ */
+public record SaleOptions(@Nullable String quota, boolean withoutSeat) {
+    public static final SaleOptions NONE = new SaleOptions(null, false);
+
+    public SaleOptions {
+        if (quota != null) {
+            Limits.checkLabel("quota", quota);
+        } else if (withoutSeat) {
+            throw new IllegalArgumentException("a ticket without a seat needs a quota");
+        }
+    }
+
+    /** Returns what a line of {@code ticketCount} tickets stores of these. */
+    public LineTerms toTerms(int ticketCount) {
+        return equals(NONE) ? LineTerms.NONE : new LineTerms(quota, withoutSeat ? ticketCount : 0);
+    }
+
+    /** Throws {@link IllegalArgumentException} if a line that names its seats cannot have these options. */
+    public void checkNamedSeats() {
+        if (withoutSeat) {
+            throw new IllegalArgumentException("a line without a seat cannot name seats");
+        }
+    }
+
+    public void write(ByteWriter writer) {
+        DefinitionCodec.writeText(writer, quota == null ? "" : quota);
+        writer.writeBoolean(withoutSeat);
+    }
+
+    public static SaleOptions read(ByteReader reader, boolean hasNamedSeats) {
+        String quota = DefinitionCodec.readText(reader);
+        try {
+            SaleOptions options = new SaleOptions(quota.isEmpty() ? null : quota, reader.readBoolean());
+            if (hasNamedSeats) {
+                options.checkNamedSeats();
+            }
+            return options;
+        } catch (IllegalArgumentException e) {
+            throw new MalformedMessageException("invalid options of a line: " + e.getMessage());
+        }
+    }
+}
