@@ -13,6 +13,7 @@ import io.cinnabar.protocol.inventory.Stop;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -41,7 +42,7 @@ class SaleCommandTests {
         try (CinnabarClient client = CinnabarClient.connect(ClientSettings.load(cluster.getClientFile()).toBuilder()
                 .requestTimeout(Duration.ofSeconds(60))
                 .build())) {
-            for (String train : List.of("10", "20", "30", "40", "50")) {
+            for (String train : List.of("10", "20", "30", "40", "50", "60")) {
                 client.submit(new Command.LoadDeparture(
                                 new DepartureDefinition(new DepartureId(train, DATE), stops, coaches, null, null)))
                         .join();
@@ -64,7 +65,7 @@ class SaleCommandTests {
                 .asString()
                 .contains("Europe/Athens");
         assertThat(succeed("trips alpha C --after 2096-02-02T00:00:00Z").out().lines())
-                .hasSize(5);
+                .hasSize(6);
         assertThat(succeed("trips alpha C --after 2097-02-02T00:00:00Z").out()).isEmpty();
         run("trips alpha D").assertExitCode(3);
         run("trips A C --before 2001-01-01T00:00:00Z").assertExitCode(2);
@@ -102,6 +103,30 @@ class SaleCommandTests {
         run("buy 50@ --quota saver").assertExitCode(3);
         run("buy 50@ --without-seat").assertExitCode(2);
         run("remove-quota 50@ saver").assertExitCode(3);
+    }
+
+    @Test
+    void layoutFileGivesCompartmentsAndProperties() throws IOException {
+        Path layouts = directory.resolve("layouts.csv");
+        String rows =
+                "layout,class,seat_labels,compartment_size,properties\nnight,second,11..12 21..22,2,silence; UPPER_BED=12 22\nnight,second,31 32,,WHEELCHAIR=32\n";
+        for (String invalidRows :
+                List.of(rows.replace("22,2,", "22,3,"), rows.replace("=32", "=33"), rows.replace(";", ""))) {
+            Files.writeString(layouts, invalidRows);
+            assertThat(run("swap-coaches 60@ N=night --layouts " + layouts)
+                            .assertExitCode(1)
+                            .err())
+                    .containsAnyOf("compartment_size", "properties");
+        }
+        Files.writeString(layouts, rows);
+        succeed("swap-coaches 60@ N=night --layouts " + layouts);
+
+        assertThat(run("buy 60@ --gender ladies --prefer upper_bed 60@ --whole-compartment 60@ --require wheelchair")
+                        .out())
+                .contains("N/12 (ladies)", "N/21,N/22 (whole compartment)", "N/32");
+        assertThat(run("seats 60@").out()).contains("compartment 11: 11 12", "SILENCE: 11 12 21 22", "ladies: 12");
+        run("buy 60@ --gender men").assertExitCode(3);
+        run("buy 60@ --gender other").assertExitCode(2);
     }
 
     @Test

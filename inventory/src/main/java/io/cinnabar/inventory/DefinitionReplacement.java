@@ -15,10 +15,12 @@ import io.cinnabar.protocol.inventory.DefinitionKey;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.EventType;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
+import io.cinnabar.protocol.inventory.TrainLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -100,14 +102,19 @@ final class DefinitionReplacement {
         return true;
     }
 
-    /** Returns whether the assignments would put two passengers on one seat. Requires that no booking is affected. */
+    /** Returns whether the assignments would put two passengers on one seat, or break the terms of a compartment. Requires that no booking is affected. */
     boolean hasSeatConflict() {
         if (assignedSeats.isEmpty()) {
             return false;
         }
         BitSet occupied = new BitSet();
+        TrainLayout layout = TrainLayout.from(newDefinition.coaches());
+        Map<Integer, Integer> genderCodes = new HashMap<>();
         for (int share : liveShares) {
             for (Line line : readNewLines(share)) {
+                if (!enterCompartments(line, layout, genderCodes)) {
+                    return true;
+                }
                 for (int index = 0; index < line.seatCount; index++) {
                     int firstBit = line.seats[index] * Limits.MAX_STOPS;
                     for (int bit = firstBit + line.fromStop; bit < firstBit + line.toStop; bit++) {
@@ -120,6 +127,28 @@ final class DefinitionReplacement {
             }
         }
         return false;
+    }
+
+    /** Records the line's gender in {@code genderCodes}, by compartment and leg. Returns false if that breaks any line's terms. */
+    private static boolean enterCompartments(Line line, TrainLayout layout, Map<Integer, Integer> genderCodes) {
+        int[] compartments = line.listSeats().stream()
+                .mapToInt(seat -> layout.findCompartment(layout.toNumber(seat)))
+                .distinct()
+                .toArray();
+        int code = Gender.toCode(line.getGender());
+        for (int compartment : compartments) {
+            if (compartment < 0 && line.dependsOnCompartment()) {
+                return false;
+            }
+            for (int leg = line.fromStop; compartment >= 0 && leg < line.toStop; leg++) {
+                if (genderCodes.computeIfAbsent(compartment * Limits.MAX_STOPS + leg, _ -> code) != code) {
+                    return false;
+                }
+            }
+        }
+        return !line.isWholeCompartment()
+                || (compartments.length == 1
+                        && layout.getCompartmentEnd(compartments[0]) - compartments[0] == line.seatCount);
     }
 
     /** If the replacement would drop or move a seat of some bookings, reads the one with the lowest id into the draft. */
@@ -272,16 +301,18 @@ final class DefinitionReplacement {
                 || toStop == DROPPED
                 || !newDefinition.stops().get(fromStop).pickupAllowed()
                 || !newDefinition.stops().get(toStop).dropOffAllowed()
-                || (!isReseated && IntStream.range(0, line.seatCount).anyMatch(index -> isAffected(line.seats[index])));
+                || (!isReseated
+                        && IntStream.range(0, line.seatCount).anyMatch(index -> isAffected(line.seats[index], line)));
     }
 
-    private boolean isAffected(char seat) {
+    private boolean isAffected(char seat, Line line) {
         if (newSeats[seat] == DROPPED) {
             return true;
         }
         Coach oldCoach = oldDefinition.coaches().get(Line.getCoachIndex(seat));
         Coach newCoach = newDefinition.coaches().get(Line.getCoachIndex((char) newSeats[seat]));
-        return !oldCoach.travelClass().equals(newCoach.travelClass()) || oldCoach.kind() != newCoach.kind();
+        return !oldCoach.isSeatKept(
+                oldCoach.seatLabels().get(Line.getSeatIndex(seat)), newCoach, line.dependsOnCompartment());
     }
 
     private List<Line> readLines(int share) {

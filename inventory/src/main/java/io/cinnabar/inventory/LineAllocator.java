@@ -6,10 +6,12 @@ import io.cinnabar.inventory.state.DepartureHeader;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.inventory.state.QuotaTable;
 import io.cinnabar.inventory.state.SeatMatrix;
+import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.SaleOptions;
+import io.cinnabar.protocol.inventory.SeatCriteria;
 import org.jspecify.annotations.Nullable;
 
 /** Adds a request's lines to the booking draft and occupies their seats: all of them, or none. */
@@ -121,13 +123,36 @@ final class LineAllocator {
 
     private @Nullable Cause findSeats(DepartureHeader header, Request.RequestedLine requested) {
         Line line = requested.line;
+        SeatCriteria criteria = requested.getCriteria();
         if (!requested.isBestAvailable) {
-            return checkNamedSeats(header, line);
+            Cause cause = checkNamedSeats(header, line);
+            if (cause != null
+                    || (header.hasLayout()
+                            ? LayoutSearch.allowsSeats(departures.get(line.keyIndex), line, criteria)
+                            : !criteria.isBinding())) {
+                return cause;
+            }
+            return criteria.isBinding() ? Cause.NO_MATCHING_SEATS : Cause.SEAT_UNAVAILABLE;
         }
         if (requested.classIndex >= header.getClassCount()) {
             return Cause.CLASS_NOT_FOUND;
         }
-        return seatSearch.findSeats(line, requested.classIndex) ? null : Cause.SOLD_OUT;
+        if (!findBestSeats(header, requested)) {
+            return criteria.getShortageCause();
+        }
+        return line.isWholeCompartment() && exceedsLimits(1 << line.keyIndex) ? Cause.BOOKING_TOO_LARGE : null;
+    }
+
+    private boolean findBestSeats(DepartureHeader header, Request.RequestedLine requested) {
+        Line line = requested.line;
+        SeatCriteria criteria = requested.getCriteria();
+        if (header.hasLayout()) {
+            StoredDeparture departure = departures.get(line.keyIndex);
+            if (!criteria.equals(SeatCriteria.NONE) || departure.getLayout().hasCompartments(requested.classIndex)) {
+                return LayoutSearch.findSeats(departure, line, requested.classIndex, criteria);
+            }
+        }
+        return !criteria.isBinding() && seatSearch.findSeats(line, requested.classIndex);
     }
 
     private boolean overridesClosedSales(DepartureHeader header, Line line) {

@@ -10,12 +10,14 @@ import io.cinnabar.inventory.state.StoredImportFence;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Varints;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.SeatMap;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The reads. Each writes its own result, or returns why it is rejected. None changes the state. */
@@ -119,7 +121,23 @@ final class Queries {
             int seatCount = header.getSeatCount(coachIndex);
             result.writeShort(seatCount).writeBytes(seatStates, header.getFirstSeatNumber(coachIndex), seatCount);
         }
+        if (departures.get(0).getLayout().hasCompartments()) {
+            writeGenders(result, departures.get(0), fromStop, toStop);
+        }
         return null;
+    }
+
+    private void writeGenders(ByteWriter result, StoredDeparture departure, int fromStop, int toStop) {
+        departure.getBookings().ignoreHolds(departures.getLogTime());
+        for (Gender gender : Gender.values()) {
+            long[] columns = new long[departure.getHeader().getColumnCount()];
+            Arrays.setAll(columns, column -> departure.getSeats().getOccupiedSeats(gender, column, fromStop, toStop));
+            BitSet seats = BitSet.valueOf(columns);
+            result.writeShort(seats.cardinality());
+            seats.stream()
+                    .forEach(number -> result.writeShort(departure.getHeader().toPackedSeat(number)));
+        }
+        departure.getSeats().restoreIgnoredSeats();
     }
 
     @Nullable
@@ -260,7 +278,7 @@ final class Queries {
         DepartureHeader header = departure.getHeader();
         departure.getBookings().ignoreHolds(departures.getLogTime());
         for (int column = 0; column < header.getColumnCount(); column++) {
-            freeSeats[column] = departure.getSeats().getFreeSeats(column, fromStop, toStop);
+            freeSeats[column] = departure.getSeats().getUnrestrictedFreeSeats(column, fromStop, toStop);
             earlierFreeCounts[column + 1] = earlierFreeCounts[column] + Long.bitCount(freeSeats[column]);
         }
         departure.getSeats().restoreIgnoredSeats();

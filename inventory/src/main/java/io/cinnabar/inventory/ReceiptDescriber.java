@@ -145,8 +145,9 @@ final class ReceiptDescriber {
     private DescribedReceipt.Line describeLine(Request.RequestedLine requested, ByteReader receipt) {
         Line line = requested.line;
         int lineNumber = receipt.readUnsignedByte();
-        List<Seat> seats = new ArrayList<>(line.seatCount);
-        for (int index = 0; index < line.seatCount; index++) {
+        int seatCount = line.isWholeCompartment() ? receipt.readUnsignedByte() : line.seatCount;
+        List<Seat> seats = new ArrayList<>(seatCount);
+        for (int index = 0; index < seatCount; index++) {
             char seat = requested.isBestAvailable ? (char) receipt.readUnsignedShort() : line.seats[index];
             seats.add(new Seat(Line.getCoachIndex(seat), Line.getSeatIndex(seat)));
         }

@@ -1,5 +1,6 @@
 package io.cinnabar.inventory;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.inventory.state.Line;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Bytes;
@@ -21,6 +22,7 @@ import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.QuotaChange;
 import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.SeatAssignment;
+import io.cinnabar.protocol.inventory.SeatCriteria;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,10 @@ final class Request {
 
         /** Assigned when the line is added to its booking. */
         int lineNumber;
+
+        SeatCriteria getCriteria() {
+            return options == null ? SeatCriteria.NONE : options.criteria();
+        }
     }
 
     private final ByteReader reader = new ByteReader(new byte[0]);
@@ -188,8 +194,14 @@ final class Request {
     int getSinceVersion() {
         for (int index = 0; index < lineCount; index++) {
             if (lines[index].options != null) {
-                return Opcode.SET_QUOTAS.getSinceVersion();
+                return FormatVersion.V7;
             }
+        }
+        boolean hasDefinition = opcode == Opcode.LOAD_DEPARTURE
+                || opcode == Opcode.IMPORT_DEPARTURE
+                || opcode == Opcode.REPLACE_DEPARTURE;
+        if (hasDefinition && decodeDefinition().hasLayout()) {
+            return FormatVersion.V7;
         }
         boolean hasCancellation =
                 expectedState != null && !expectedState.cancellation().isEmpty();
@@ -335,6 +347,8 @@ final class Request {
     private void readOptions(RequestedLine requested) {
         SaleOptions options = SaleOptions.read(reader, !requested.isBestAvailable);
         requested.options = options;
+        requested.line.setCompartmentTerms(
+                options.criteria().wholeCompartment(), options.criteria().gender());
         if (options.withoutSeat()) {
             requested.line.setWithoutSeatCount(requested.line.seatCount);
             requested.line.seatCount = 0;

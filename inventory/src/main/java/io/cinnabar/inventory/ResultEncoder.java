@@ -51,6 +51,9 @@ final class ResultEncoder {
         for (int index = 0; index < request.lineCount; index++) {
             Request.RequestedLine requested = request.lines[index];
             result.writeByte(requested.lineNumber);
+            if (requested.line.isWholeCompartment()) {
+                result.writeByte(requested.line.seatCount);
+            }
             if (requested.isBestAvailable) {
                 writeSeats(result, requested.line);
             }

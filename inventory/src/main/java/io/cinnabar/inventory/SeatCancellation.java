@@ -74,6 +74,7 @@ final class SeatCancellation {
         if (keptLine.seatCount == 0) {
             keptLine.setWithoutSeatCount(keptTickets.size());
         } else {
+            keptLine.setCompartmentTerms(false, keptLine.getGender());
             keptLine.seatCount = 0;
             keptTickets.forEach(ticket -> keptLine.seats[keptLine.seatCount++] = ticket.packedSeat);
         }

@@ -78,7 +78,7 @@ final class SeatSearch {
     private long readColumn(StoredDeparture departure, int column, Line line) {
         if (column != cachedColumn) {
             cachedColumn = column;
-            cachedSeats = departure.getSeats().getFreeSeats(column, line.fromStop, line.toStop);
+            cachedSeats = departure.getSeats().getUnrestrictedFreeSeats(column, line.fromStop, line.toStop);
         }
         return cachedSeats;
     }

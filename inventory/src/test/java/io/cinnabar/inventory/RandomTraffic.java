@@ -11,6 +11,7 @@ import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
@@ -24,6 +25,7 @@ import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
+import io.cinnabar.protocol.inventory.SeatCriteria;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -90,6 +92,9 @@ final class RandomTraffic {
         if (!plannedCommands.isEmpty()) {
             return plannedCommands.remove();
         }
+        if (createdCommandCount % 13 == 0) {
+            return createLayoutCommand(now);
+        }
         if (createdCommandCount % 12 == 0) {
             return createQuotaCommand();
         }
@@ -99,7 +104,7 @@ final class RandomTraffic {
         if (lastSale != null && random.nextInt(15) == 0) {
             return createAmendment();
         }
-        if (lastSale != null && random.nextInt(40) == 0) {
+        if (lastSale != null && random.nextInt(25) == 0) {
             return createDisruptionCommand(now);
         }
         if (random.nextInt(20) > 0) {
@@ -186,6 +191,37 @@ final class RandomTraffic {
                         chooseDeparture(), random.nextBoolean() ? null : createId(), 5, random.nextBoolean());
             default -> new Query.GetDeparture(chooseDeparture());
         };
+    }
+
+    private Command<?> createLayoutCommand(long now) {
+        if (random.nextInt(4) == 0) {
+            DepartureDefinition plain = addArrival(createDefinition(now));
+            List<Coach> coaches = plain.coaches().stream()
+                    .map(coach -> new Coach(
+                            coach.label(),
+                            coach.travelClass(),
+                            coach.kind(),
+                            coach.seatLabels(),
+                            Map.of("WINDOW", List.of("1", "4"), "WHEELCHAIR", List.of("8")),
+                            List.of(List.of("1", "2"), List.of("3", "4", "5"))))
+                    .toList();
+            return new Command.LoadDeparture(
+                    new DepartureDefinition(plain.id(), plain.stops(), coaches, null, plain.retireTime()));
+        }
+        LegRange range = createRange();
+        SeatCriteria criteria = new SeatCriteria(
+                List.of(), List.of("WINDOW"), random.nextInt(3) == 0, Gender.fromCode(random.nextInt(3)));
+        return new Command.Hold(
+                createId(),
+                List.of(new LineRequest.BestAvailable(
+                        range.departure(),
+                        range.fromStop(),
+                        range.toStop(),
+                        0,
+                        random.nextInt(1, 3),
+                        0,
+                        new SaleOptions(criteria))),
+                random.nextInt(1, 3000));
     }
 
     private Command<?> createQuotaCommand() {

@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.inventory.BookingId;
+import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.KeyedCommand;
+import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Precondition;
+import io.cinnabar.protocol.inventory.SaleOptions;
+import io.cinnabar.protocol.inventory.Stop;
 import java.time.LocalDate;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SinceVersionTests {
@@ -23,6 +30,24 @@ class SinceVersionTests {
         assertThat(getSinceVersion(delay)).isEqualTo(FormatVersion.V6);
         assertThat(getSinceVersion(conditional)).isEqualTo(FormatVersion.V7);
         assertThat(getSinceVersion(KeyedCommand.Request.forDeparture(1, true).createExecution(conditional)))
+                .isEqualTo(FormatVersion.V7);
+    }
+
+    @Test
+    void layoutAndOptionsNeedTheVersionThatAddedThem() {
+        Coach plain = Coach.createNumbered("1", "first", 2);
+        Coach compartment =
+                new Coach("1", "first", Coach.Kind.SEATS, plain.seatLabels(), null, List.of(plain.seatLabels()));
+        List<Stop> stops = InventoryTestBase.createStops(2);
+        LineRequest line = new LineRequest.BestAvailable(DEPARTURE, 0, 1, 0, 1, 0, new SaleOptions("saver", false));
+
+        assertThat(getSinceVersion(
+                        new Command.LoadDeparture(new DepartureDefinition(DEPARTURE, stops, List.of(plain)))))
+                .isEqualTo(FormatVersion.V1);
+        assertThat(getSinceVersion(
+                        new Command.LoadDeparture(new DepartureDefinition(DEPARTURE, stops, List.of(compartment)))))
+                .isEqualTo(FormatVersion.V7);
+        assertThat(getSinceVersion(new Command.Hold(new BookingId(1, 1), List.of(line))))
                 .isEqualTo(FormatVersion.V7);
     }
 

@@ -332,7 +332,9 @@ final class BookingEndpoints {
                         .limit(Limits.MAX_LINES_PER_BOOKING)
                         .mapToInt(line -> line.seats() != null
                                 ? line.seats().size()
-                                : requireNonNullElse(line.seatCount(), defaultSeatCount))
+                                : Boolean.TRUE.equals(line.wholeCompartment())
+                                        ? Limits.MAX_BOOKED_SEATS_PER_DEPARTURE
+                                        : requireNonNullElse(line.seatCount(), defaultSeatCount))
                         .map(seatCount -> MAX_LINE_RECEIPT_BYTES
                                 + Math.clamp(seatCount, 0, Limits.MAX_BOOKED_SEATS_PER_DEPARTURE)
                                         * MAX_SEAT_RECEIPT_BYTES)

@@ -14,6 +14,7 @@ import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A departure as a client reads and sends it. What it sends has defaults, and no train and date if the path has them. */
@@ -47,7 +48,13 @@ record DepartureBody(
         }
     }
 
-    record CoachBody(String label, String travelClass, Coach.@Nullable Kind kind, List<String> seatLabels) {
+    record CoachBody(
+            String label,
+            String travelClass,
+            Coach.@Nullable Kind kind,
+            List<String> seatLabels,
+            @Nullable Map<String, List<String>> seatProperties,
+            @Nullable List<List<String>> compartments) {
         CoachBody {
             requireField("label", label);
             requireField("travel_class", travelClass);
@@ -55,7 +62,13 @@ record DepartureBody(
         }
 
         Coach toCoach() {
-            return new Coach(label, travelClass, requireNonNullElse(kind, Coach.Kind.SEATS), seatLabels);
+            return new Coach(
+                    label,
+                    travelClass,
+                    requireNonNullElse(kind, Coach.Kind.SEATS),
+                    seatLabels,
+                    seatProperties,
+                    compartments);
         }
     }
 
@@ -81,8 +94,13 @@ record DepartureBody(
                                 stop.dropOffAllowed()))
                         .toList(),
                 departure.coaches().stream()
-                        .map(coach ->
-                                new CoachBody(coach.label(), coach.travelClass(), coach.kind(), coach.seatLabels()))
+                        .map(coach -> new CoachBody(
+                                coach.label(),
+                                coach.travelClass(),
+                                coach.kind(),
+                                coach.seatLabels(),
+                                coach.seatProperties(),
+                                coach.compartments()))
                         .toList());
     }
 

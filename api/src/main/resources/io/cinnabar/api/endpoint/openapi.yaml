@@ -739,6 +739,9 @@ components:
     Details: {type: string, contentEncoding: base64, maxLength: 174764, description: Up to 128 KiB of opaque bytes.}
     HoldMillis: {type: integer, minimum: 1, maximum: 86400000, default: 900000}
     Count: {type: integer, format: int64, minimum: 0}
+    SeatProperty: {type: string, pattern: '^[A-Z][A-Z0-9_]{0,47}$', description: 'Such as the place properties of OSDM. A seat with one that starts with `WHEELCHAIR` is sold only to a line that requires it.'}
+    SeatProperties: {type: array, maxItems: 32, items: {$ref: '#/components/schemas/SeatProperty'}}
+    Gender: {type: string, enum: [LADIES, MEN], description: Only lines with this gender share the compartment on its legs.}
     CoachKind: {type: string, enum: [SEATS, BERTHS]}
     LineNumbers:
       description: 'Default: all lines. In an exchange, they are distinct, and in the order of the lines that replace them.'
@@ -860,6 +863,10 @@ components:
         seat_count: {type: integer, minimum: 1, maximum: 64, description: 'Default, except in an exchange: 1.'}
         quota: {type: string, description: The exact name of a quota from which each seat takes a ticket. An exchange does not inherit it.}
         without_seat: {type: boolean, default: false, description: 'Takes only `seat_count` tickets of the `quota`, which are both required.'}
+        required_properties: {$ref: '#/components/schemas/SeatProperties'}
+        preferred_properties: {$ref: '#/components/schemas/SeatProperties'}
+        whole_compartment: {type: boolean, default: false, description: Takes every seat of the smallest empty compartment with at least `seat_count`.}
+        compartment_gender: {$ref: '#/components/schemas/Gender'}
     Seat:
       type: object
       additionalProperties: false
@@ -942,6 +949,15 @@ components:
         travel_class: {$ref: '#/components/schemas/Label'}
         kind: {$ref: '#/components/schemas/CoachKind'}
         seat_labels: {type: array, minItems: 1, maxItems: 256, items: {$ref: '#/components/schemas/Label'}}
+        seat_properties:
+          description: The labels of the seats that have each property. A departure has up to 32 properties.
+          type: object
+          propertyNames: {$ref: '#/components/schemas/SeatProperty'}
+          additionalProperties: {type: array, items: {$ref: '#/components/schemas/Label'}}
+        compartments:
+          description: The labels of each, which are adjacent in `seat_labels`.
+          type: array
+          items: {type: array, minItems: 1, maxItems: 64, items: {$ref: '#/components/schemas/Label'}}
     Departure:
       type: object
       additionalProperties: false
@@ -1203,6 +1219,8 @@ components:
         seats: {type: array, items: {$ref: '#/components/schemas/BookedSeat'}}
         quota: {$ref: '#/components/schemas/Label'}
         without_seat_count: {type: integer, description: The tickets of a line whose `seats` is empty.}
+        whole_compartment: {type: boolean}
+        compartment_gender: {$ref: '#/components/schemas/Gender'}
     Call:
       description: One end of a range, with the departure time at its start or the arrival time at its end.
       type: object
@@ -1287,7 +1305,7 @@ components:
       required: [travel_class, free_seat_count, seat_count]
       properties:
         travel_class: {$ref: '#/components/schemas/Label'}
-        free_seat_count: {type: integer}
+        free_seat_count: {type: integer, description: Without wheelchair spaces.}
         seat_count: {type: integer}
     AvailabilityResults:
       type: object
@@ -1341,6 +1359,9 @@ components:
       properties:
         seat: {$ref: '#/components/schemas/Label'}
         state: {type: string, enum: [FREE, BLOCKED, HELD, SOLD]}
+        properties: {$ref: '#/components/schemas/SeatProperties'}
+        compartment: {type: string, description: The label of the first seat of its compartment.}
+        genders: {type: array, items: {$ref: '#/components/schemas/Gender'}, description: Those of the lines that have it on a leg of the range.}
     ManifestPage:
       type: object
       additionalProperties: false
@@ -1559,6 +1580,8 @@ components:
           description: "409: a named seat is sold, held or blocked"
         - const: urn:cinnabar:problem:sold-out
           description: "409: the class has too few free seats"
+        - const: urn:cinnabar:problem:no-matching-seats
+          description: "409: too few free seats have the required properties, or are in a compartment of the requested kind"
         - const: urn:cinnabar:problem:duplicate-booking
           description: "409: a departure already has a booking with this id"
         - const: urn:cinnabar:problem:stale-reference

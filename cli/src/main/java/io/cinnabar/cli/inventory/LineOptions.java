@@ -3,13 +3,17 @@ package io.cinnabar.cli.inventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedSeat;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.SaleOptions;
+import io.cinnabar.protocol.inventory.SeatCriteria;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
@@ -59,6 +63,21 @@ final class LineOptions {
     @Option(names = "--without-seat", description = "Takes only --count tickets of the --quota.")
     List<Boolean> withoutSeatFlags;
 
+    @Option(names = "--require", paramLabel = "PROPERTY,...", description = "Seat properties, such as wheelchair.")
+    List<String> requiredProperties;
+
+    @Option(
+            names = "--prefer",
+            paramLabel = "PROPERTY,...",
+            description = "Seat properties to get if possible, such as window.")
+    List<String> preferredProperties;
+
+    @Option(names = "--whole-compartment", description = "Takes every seat of a compartment with at least --count.")
+    List<Boolean> wholeCompartmentFlags;
+
+    @Option(names = "--gender", paramLabel = "ladies|men", description = "Seats in a single-gender compartment.")
+    List<Gender> genders;
+
     @Spec
     CommandSpec ownSpec;
 
@@ -100,12 +119,29 @@ final class LineOptions {
                                                 .toList(),
                                 flags.get("--class"),
                                 count == null ? null : Integer.valueOf(count))
-                        .withOptions(new SaleOptions(flags.get("--quota"), isWithoutSeat)));
+                        .withOptions(new SaleOptions(flags.get("--quota"), isWithoutSeat, createCriteria(flags))));
             } catch (IllegalArgumentException e) {
                 throw new ParameterException(commandSpec.commandLine(), departure + ": " + e.getMessage());
             }
         }
         return lines;
+    }
+
+    private static SeatCriteria createCriteria(Map<String, String> flags) {
+        String gender = flags.get("--gender");
+        return new SeatCriteria(
+                parseProperties(flags.get("--require")),
+                parseProperties(flags.get("--prefer")),
+                flags.containsKey("--whole-compartment"),
+                gender == null ? null : Gender.valueOf(gender.toUpperCase(Locale.ROOT)));
+    }
+
+    private static List<String> parseProperties(@Nullable String text) {
+        return text == null
+                ? List.of()
+                : Stream.of(text.toUpperCase(Locale.ROOT).split(","))
+                        .map(String::strip)
+                        .toList();
     }
 
     /** Follows the order of the arguments. Flags before the first departure belong to it. */

@@ -1,5 +1,7 @@
 package io.cinnabar.cli.inventory;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.cinnabar.cli.support.Table;
 import io.cinnabar.client.named.NamedAvailability;
 import io.cinnabar.client.named.NamedBooking;
@@ -11,14 +13,19 @@ import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.client.named.NamedSeatMap;
 import io.cinnabar.client.named.NamedStop;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.Quota;
 import io.cinnabar.protocol.inventory.SeatMap;
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Prints results for people. Times are in UTC. */
@@ -137,8 +144,25 @@ final class TextFormat {
                                     case BLOCKED -> " #";
                                 });
             }
+            appendSeatGroups(coach, text);
         }
         out.println(text);
+    }
+
+    /** Lists the seats of each compartment, property and gender. */
+    private static void appendSeatGroups(NamedSeatMap.CoachMap coach, StringBuilder text) {
+        Map<String, List<String>> labelsByGroup = new LinkedHashMap<>();
+        for (NamedSeatMap.SeatState seat : coach.seats()) {
+            List<String> groups = new ArrayList<>(
+                    seat.compartment() == null ? List.of() : List.of("compartment " + seat.compartment()));
+            groups.addAll(requireNonNullElse(seat.properties(), List.of()));
+            requireNonNullElse(seat.genders(), List.<Gender>of())
+                    .forEach(gender -> groups.add(Table.formatConstant(gender)));
+            groups.forEach(group ->
+                    labelsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(seat.seat()));
+        }
+        labelsByGroup.forEach((group, labels) ->
+                text.append("\n  ").append(Table.removeControlCharacters(group + ": " + String.join(" ", labels))));
     }
 
     static void printDeparture(NamedDeparture departure, PrintWriter out) {
@@ -181,7 +205,13 @@ final class TextFormat {
                 : line.seats().stream()
                         .map(seat -> seat.coach() + "/" + seat.seat())
                         .collect(Collectors.joining(","));
-        return line.quota() == null ? seats : "%s (%s)".formatted(seats, line.quota());
+        String terms = Stream.of(
+                        line.quota(),
+                        line.wholeCompartment() == null ? null : "whole compartment",
+                        line.compartmentGender() == null ? null : Table.formatConstant(line.compartmentGender()))
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining(", "));
+        return terms.isEmpty() ? seats : "%s (%s)".formatted(seats, terms);
     }
 
     static String formatDetails(NamedBooking booking) {

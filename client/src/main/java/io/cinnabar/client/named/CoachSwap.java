@@ -24,15 +24,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The plan for one swap of a departure's coaches. A line keeps its seats if all their labels remain with their class and
- * kind. Any other line gets new seats as a whole, so that its party stays together. If that leaves a line without seats, a
+ * The plan for one swap of a departure's coaches. A line keeps its seats if {@link Coach#isSeatKept} holds for all of
+ * them. Any other line gets new seats as a whole, so that its party stays together. If that leaves a line without seats, a
  * second plan replaces only the lost seats, in boarding order.
  */
 final class CoachSwap {
@@ -45,7 +44,9 @@ final class CoachSwap {
     private final DepartureView view;
     private final List<Coach> oldCoaches;
     private final DepartureDefinition definition;
-    private final Map<Seat, Seat> keptSeats = new HashMap<>();
+    /** The new seat with the labels of each old one. */
+    private final Map<Seat, Seat> matchedSeats = new HashMap<>();
+
     private final Set<Seat> blockedSeats = new HashSet<>();
 
     private final Map<BookingLine, List<Seat>> assignedSeats = new HashMap<>();
@@ -75,9 +76,8 @@ final class CoachSwap {
                 Seat seat = new Seat(coachIndex, seatIndex);
                 Seat match =
                         definition.findSeat(coach.label(), coach.seatLabels().get(seatIndex));
-                if (match != null
-                        && SeatPlan.isEquivalent(coach, definition.coaches().get(match.coachIndex()))) {
-                    keptSeats.put(seat, match);
+                if (match != null) {
+                    matchedSeats.put(seat, match);
                 }
                 if (match != null && oldBlockedSeats.contains(seat)) {
                     blockedSeats.add(match);
@@ -91,7 +91,7 @@ final class CoachSwap {
         List<BookingLine> affected = new ArrayList<>();
         for (Booking booking : bookings) {
             for (BookedLine line : booking.lines()) {
-                if (!keptSeats.keySet().containsAll(line.seats())) {
+                if (mapKeptSeats(line).size() < line.seats().size()) {
                     affected.add(new BookingLine(booking, line));
                 }
             }
@@ -109,11 +109,10 @@ final class CoachSwap {
 
     /** Returns a plan in which the blocked seats and the seats that {@code bookings} keep are taken. */
     private SeatPlan createPlan(List<Booking> bookings) {
-        SeatPlan plan = new SeatPlan(definition);
-        plan.setTaken(List.copyOf(blockedSeats), 0, definition.stops().size() - 1, true);
+        SeatPlan plan = new SeatPlan(definition, blockedSeats);
         bookings.stream()
                 .flatMap(booking -> booking.lines().stream())
-                .forEach(line -> plan.setTaken(listKeptSeats(line), line.fromStop(), line.toStop(), true));
+                .forEach(line -> plan.setTaken(listKeptSeats(line), line, true));
         return plan;
     }
 
@@ -126,6 +125,7 @@ final class CoachSwap {
         for (BookingLine item : affected.stream()
                 .sorted(Comparator.comparingInt(other -> other.line.fromStop()))
                 .toList()) {
+            Map<Seat, Seat> keptSeats = mapKeptSeats(item.line);
             List<Seat> lostSeats = item.line.seats().stream()
                     .filter(seat -> !keptSeats.containsKey(seat) || blockedSeats.contains(keptSeats.get(seat)))
                     .toList();
@@ -144,15 +144,12 @@ final class CoachSwap {
 
     private void reseatLine(SeatPlan plan, BookingLine item) {
         BookedLine line = item.line;
-        List<Seat> ownSeats = listKeptSeats(line).stream()
-                .filter(seat -> !blockedSeats.contains(seat))
-                .toList();
-        plan.setTaken(ownSeats, line.fromStop(), line.toStop(), false);
+        plan.setTaken(listKeptSeats(line), line, false);
         Map<Seat, Seat> replacements = takeReplacements(plan, line, line.seats());
         if (replacements.size() == line.seats().size()) {
             assignedSeats.put(item, line.seats().stream().map(replacements::get).toList());
         } else {
-            plan.setTaken(List.copyOf(replacements.values()), line.fromStop(), line.toStop(), false);
+            plan.setTaken(List.copyOf(replacements.values()), line, false);
         }
     }
 
@@ -160,19 +157,41 @@ final class CoachSwap {
     private Map<Seat, Seat> takeReplacements(SeatPlan plan, BookedLine line, List<Seat> seats) {
         // A passenger is known only by the index of the seat in the line, so each index keeps its class.
         Map<Seat, Seat> replacements = new HashMap<>();
-        SeatPlan.groupSeats(seats, oldCoaches).forEach((model, oldSeats) -> {
+        SeatGroup.groupSeats(seats, line.terms(), oldCoaches).forEach((model, oldSeats) -> {
             List<Seat> newSeats = plan.takeSeats(line.fromStop(), line.toStop(), model, oldSeats.size());
-            IntStream.range(0, newSeats.size())
-                    .forEach(index -> replacements.put(oldSeats.get(index), newSeats.get(index)));
+            if (newSeats.size() == oldSeats.size()) {
+                IntStream.range(0, newSeats.size())
+                        .forEach(index -> replacements.put(oldSeats.get(index), newSeats.get(index)));
+            } else {
+                // A line keeps its seat count, so it cannot take a larger compartment.
+                plan.setTaken(newSeats, line, false);
+            }
         });
         return replacements;
     }
 
     private List<Seat> listKeptSeats(BookedLine line) {
-        return line.seats().stream()
-                .map(keptSeats::get)
-                .filter(Objects::nonNull)
-                .toList();
+        return List.copyOf(mapKeptSeats(line).values());
+    }
+
+    /** Returns the new index of each seat that {@code line} can keep. It keeps all of a whole compartment, or none. */
+    private Map<Seat, Seat> mapKeptSeats(BookedLine line) {
+        Map<Seat, Seat> keptSeats = new HashMap<>();
+        for (Seat seat : line.seats()) {
+            Seat match = matchedSeats.get(seat);
+            Coach coach = oldCoaches.get(seat.coachIndex());
+            if (match != null
+                    && coach.isSeatKept(
+                            coach.seatLabels().get(seat.seatIndex()),
+                            definition.coaches().get(match.coachIndex()),
+                            line.terms().dependsOnCompartment())) {
+                keptSeats.put(seat, match);
+            }
+        }
+        return line.terms().wholeCompartment()
+                        && keptSeats.size() < line.seats().size()
+                ? Map.of()
+                : keptSeats;
     }
 
     private ReaccommodationReport createReport(List<BookingLine> affected, boolean isDryRun) {

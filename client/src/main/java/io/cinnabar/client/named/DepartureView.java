@@ -9,17 +9,13 @@ import io.cinnabar.protocol.inventory.Departure;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureSummary;
-import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Quota;
-import io.cinnabar.protocol.inventory.Seat;
-import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.TaggedDeparture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,37 +59,11 @@ record DepartureView(
         return readBookings(null, new ArrayList<>());
     }
 
-    /** Reads the seat map of each leg. */
-    CompletableFuture<List<SeatMap>> readSeatMaps() {
-        return Futures.collectAll(IntStream.range(0, getDefinition().stops().size() - 1)
-                .mapToObj(leg -> submitter
-                        .submit(new Query.GetSeatMap(new LegRange(summary.id(), leg, leg + 1)), null)
-                        .thenApply(result -> {
-                            requireCurrent(
-                                    result.isAccepted() && result.getValue().definitionHash() == resolver.getHash());
-                            return result.getValue();
-                        }))
-                .toList());
-    }
-
     CompletableFuture<List<Quota.Usage>> readQuotas() {
         return submitter.submit(new Query.GetQuotas(summary.id()), null).thenApply(result -> {
             requireCurrent(result.isAccepted() && result.getValue().definitionHash() == resolver.getHash());
             return result.getValue().quotas();
         });
-    }
-
-    static List<Seat> listTakenSeats(SeatMap seatMap) {
-        List<Seat> seats = new ArrayList<>();
-        for (int coachIndex = 0; coachIndex < seatMap.coaches().size(); coachIndex++) {
-            List<SeatMap.State> states = seatMap.coaches().get(coachIndex);
-            for (int seatIndex = 0; seatIndex < states.size(); seatIndex++) {
-                if (states.get(seatIndex) != SeatMap.State.FREE) {
-                    seats.add(new Seat(coachIndex, seatIndex));
-                }
-            }
-        }
-        return seats;
     }
 
     private CompletableFuture<List<Booking>> readBookings(@Nullable BookingId cursor, List<Booking> bookings) {

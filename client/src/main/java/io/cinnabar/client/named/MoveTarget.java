@@ -30,7 +30,8 @@ final class MoveTarget {
     record Placement(BookingReference reference, List<NamedLine> lines) {}
 
     /** Seats of one class, or tickets without a seat, to be requested between the target's stops. */
-    private record Party(LineRequest.BestAvailable request, Coach model) {}
+    private record Party(
+            LineRequest.BestAvailable request, @Nullable SeatGroup group) {}
 
     private final DepartureView view;
 
@@ -46,12 +47,12 @@ final class MoveTarget {
         return DepartureView.read(submitter, id)
                 .thenCompose(view -> !isDryRun
                         ? completedFuture(new MoveTarget(view, null))
-                        : view.readSeatMaps().thenCombine(view.readQuotas(), (seatMaps, quotas) -> {
-                            SeatPlan plan = new SeatPlan(view.getDefinition());
+                        : view.readBookings().thenCombine(view.readQuotas(), (bookings, quotas) -> {
+                            SeatPlan plan = new SeatPlan(
+                                    view.getDefinition(), view.tagged().blockedSeats());
+                            bookings.forEach(booking ->
+                                    booking.lines().forEach(line -> plan.setTaken(line.seats(), line, true)));
                             plan.setQuotas(quotas);
-                            for (int leg = 0; leg < seatMaps.size(); leg++) {
-                                plan.setTaken(DepartureView.listTakenSeats(seatMaps.get(leg)), leg, leg + 1, true);
-                            }
                             return new MoveTarget(view, plan);
                         }));
     }
@@ -64,11 +65,12 @@ final class MoveTarget {
             for (BookedLine line : lines) {
                 if (line.seats().isEmpty()) {
                     SaleOptions options = new SaleOptions(line.terms().quota(), true);
-                    parties.add(new Party(
-                            resolveRequest(source, line, null, line.countTickets(), options),
-                            view.getDefinition().coaches().get(0)));
+                    parties.add(new Party(resolveRequest(source, line, null, line.countTickets(), options), null));
                 }
-                SeatPlan.groupSeats(line.seats(), source.getDefinition().coaches())
+                SeatGroup.groupSeats(
+                                line.seats(),
+                                line.terms(),
+                                source.getDefinition().coaches())
                         .forEach((model, seats) -> parties.add(resolveParty(source, line, model, seats.size())));
             }
         } catch (UnresolvedNameException e) {
@@ -111,9 +113,9 @@ final class MoveTarget {
     }
 
     /** The seats take no quota: a displaced passenger has paid, and must not use up the target's fares. */
-    private Party resolveParty(DepartureView source, BookedLine line, Coach model, int seatCount) {
+    private Party resolveParty(DepartureView source, BookedLine line, SeatGroup model, int seatCount) {
         LineRequest.BestAvailable request =
-                resolveRequest(source, line, model.travelClass(), seatCount, SaleOptions.NONE);
+                resolveRequest(source, line, model.travelClass(), seatCount, new SaleOptions(model.criteria()));
         String travelClass = view.getDefinition().getClasses().get(request.classIndex());
         List<Coach> coaches = view.getDefinition().coaches().stream()
                 .filter(coach -> coach.travelClass().equals(travelClass))
@@ -122,7 +124,7 @@ final class MoveTarget {
         if (coaches.stream().anyMatch(coach -> coach.kind() != model.kind())) {
             throw new UnresolvedNameException(new NamedRejection(Cause.CLASS_NOT_FOUND));
         }
-        return new Party(request, coaches.get(0));
+        return new Party(request, new SeatGroup(travelClass, model.kind(), model.criteria()));
     }
 
     private NamedResult<Placement> planParties(
@@ -132,11 +134,12 @@ final class MoveTarget {
             LineRequest request = party.request;
             Cause cause = predictRejection(request);
             List<Seat> seats = List.of();
-            if (cause == null && request.options().withoutSeat()) {
+            SeatGroup group = party.group;
+            if (cause == null && group == null) {
                 cause = seatPlan.takeTickets(request);
-            } else if (cause == null) {
-                seats = seatPlan.takeSeats(request.fromStop(), request.toStop(), party.model, request.seatCount());
-                cause = seats.isEmpty() ? Cause.SOLD_OUT : null;
+            } else if (cause == null && group != null) {
+                seats = seatPlan.takeSeats(request.fromStop(), request.toStop(), group, request.seatCount());
+                cause = seats.isEmpty() ? group.criteria().getShortageCause() : null;
             }
             if (cause != null) {
                 planned.forEach(seatPlan::returnLine);

@@ -77,6 +77,12 @@ final class NameResolver {
         Set<List<String>> seatLabelLists = Collections.newSetFromMap(new IdentityHashMap<>());
         for (Coach coach : coaches) {
             byteCount += 64 + estimateBytes(coach.label()) + estimateBytes(coach.travelClass());
+            byteCount +=
+                    coach.compartments() == null ? 0 : 32L * coach.seatLabels().size();
+            byteCount += coach.seatProperties() == null
+                    ? 0
+                    : coach.seatProperties().size()
+                            * (256 + 4L * coach.seatLabels().size());
             if (seatLabelLists.add(coach.seatLabels())) {
                 for (String label : coach.seatLabels()) {
                     byteCount += estimateBytes(label);
@@ -286,7 +292,15 @@ final class NameResolver {
             List<SeatMap.State> states = seatMap.coaches().get(coachIndex);
             List<NamedSeatMap.SeatState> seats = new ArrayList<>(states.size());
             for (int seatIndex = 0; seatIndex < states.size(); seatIndex++) {
-                seats.add(new NamedSeatMap.SeatState(coach.seatLabels().get(seatIndex), states.get(seatIndex)));
+                String label = coach.seatLabels().get(seatIndex);
+                List<String> properties = coach.listProperties(label);
+                List<String> compartment = coach.findCompartment(label);
+                seats.add(new NamedSeatMap.SeatState(
+                        label,
+                        states.get(seatIndex),
+                        properties.isEmpty() ? null : properties,
+                        compartment.isEmpty() ? null : compartment.get(0),
+                        compartment.isEmpty() ? null : seatMap.genders().get(new Seat(coachIndex, seatIndex))));
             }
             coachMaps.add(new NamedSeatMap.CoachMap(coach.label(), coach.travelClass(), coach.kind(), seats));
         }

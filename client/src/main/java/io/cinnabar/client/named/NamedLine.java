@@ -2,6 +2,7 @@ package io.cinnabar.client.named;
 
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.LineTerms;
 import java.time.LocalDate;
 import java.util.List;
@@ -16,10 +17,12 @@ public record NamedLine(
         NamedStop to,
         List<BookedSeat> seats,
         @Nullable String quota,
-        @Nullable Integer withoutSeatCount) {
+        @Nullable Integer withoutSeatCount,
+        @Nullable Boolean wholeCompartment,
+        @Nullable Gender compartmentGender) {
     public NamedLine(
             int lineNumber, String train, LocalDate date, NamedStop from, NamedStop to, List<BookedSeat> seats) {
-        this(lineNumber, train, date, from, to, seats, null, null);
+        this(lineNumber, train, date, from, to, seats, null, null, null, null);
     }
 
     public NamedLine withTerms(LineTerms terms) {
@@ -33,7 +36,9 @@ public record NamedLine(
                         to,
                         seats,
                         terms.quota(),
-                        terms.withoutSeatCount() == 0 ? null : terms.withoutSeatCount());
+                        terms.withoutSeatCount() == 0 ? null : terms.withoutSeatCount(),
+                        terms.wholeCompartment() ? true : null,
+                        terms.gender());
     }
 
     /** Returns the number of its seats, or of its tickets without a seat. */

@@ -1,6 +1,10 @@
 package io.cinnabar.client.named;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.SaleOptions;
+import io.cinnabar.protocol.inventory.SeatCriteria;
 import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
@@ -23,14 +27,25 @@ public record NamedLineRequest(
         @Nullable String travelClass,
         @Nullable Integer seatCount,
         @Nullable String quota,
-        @Nullable Boolean withoutSeat) {
+        @Nullable Boolean withoutSeat,
+        @Nullable List<String> requiredProperties,
+        @Nullable List<String> preferredProperties,
+        @Nullable Boolean wholeCompartment,
+        @Nullable Gender compartmentGender) {
     public NamedLineRequest {
         RequiredFields.check("train", train);
         RequiredFields.check("date", date);
         RequiredFields.checkNameLength("from", from);
         RequiredFields.checkNameLength("to", to);
         RequiredFields.checkNameLength("travelClass", travelClass);
-        SaleOptions options = createOptions(quota, withoutSeat);
+        SaleOptions options = createOptions(
+                quota,
+                withoutSeat,
+                createCriteria(requiredProperties, preferredProperties, wholeCompartment, compartmentGender));
+        requiredProperties =
+                requiredProperties == null ? null : options.criteria().required();
+        preferredProperties =
+                preferredProperties == null ? null : options.criteria().preferred();
         if (options.withoutSeat() && travelClass != null) {
             throw new IllegalArgumentException("a line without a seat has no class");
         }
@@ -63,25 +78,52 @@ public record NamedLineRequest(
             @Nullable List<NamedSeat> seats,
             @Nullable String travelClass,
             @Nullable Integer seatCount) {
-        this(train, date, from, to, seats, travelClass, seatCount, null, null);
+        this(train, date, from, to, seats, travelClass, seatCount, null, null, null, null, null, null);
     }
 
     public NamedLineRequest withOptions(SaleOptions options) {
+        SeatCriteria criteria = options.criteria();
         return new NamedLineRequest(
-                train, date, from, to, seats, travelClass, seatCount, options.quota(), options.withoutSeat());
-    }
-
-    SaleOptions toOptions() {
-        return createOptions(quota, withoutSeat);
-    }
-
-    private static SaleOptions createOptions(@Nullable String quota, @Nullable Boolean withoutSeat) {
-        return quota == null && withoutSeat == null
-                ? SaleOptions.NONE
-                : new SaleOptions(quota, Boolean.TRUE.equals(withoutSeat));
+                train,
+                date,
+                from,
+                to,
+                seats,
+                travelClass,
+                seatCount,
+                options.quota(),
+                options.withoutSeat(),
+                criteria.required(),
+                criteria.preferred(),
+                criteria.wholeCompartment(),
+                criteria.gender());
     }
 
     NamedRange toRange() {
         return new NamedRange(train, date, from, to);
+    }
+
+    SaleOptions toOptions() {
+        return createOptions(
+                quota,
+                withoutSeat,
+                createCriteria(requiredProperties, preferredProperties, wholeCompartment, compartmentGender));
+    }
+
+    private static SaleOptions createOptions(
+            @Nullable String quota, @Nullable Boolean withoutSeat, SeatCriteria criteria) {
+        return new SaleOptions(quota, Boolean.TRUE.equals(withoutSeat), criteria);
+    }
+
+    private static SeatCriteria createCriteria(
+            @Nullable List<String> required,
+            @Nullable List<String> preferred,
+            @Nullable Boolean isWhole,
+            @Nullable Gender gender) {
+        return new SeatCriteria(
+                requireNonNullElse(required, List.of()),
+                requireNonNullElse(preferred, List.of()),
+                Boolean.TRUE.equals(isWhole),
+                gender);
     }
 }

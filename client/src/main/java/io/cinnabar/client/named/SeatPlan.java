@@ -3,63 +3,69 @@ package io.cinnabar.client.named;
 import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
-import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Quota;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Seat;
+import io.cinnabar.protocol.inventory.TrainLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The free seats of one definition on each leg, from which a plan takes seats as best available does. */
+/** The seats and quotas of one departure on each leg, from which a plan takes seats as best available does. */
 final class SeatPlan {
     private final List<Coach> coaches;
-    private final BitSet[] takenSeatsByLeg;
+    private final TrainLayout layout;
+    private final BitSet blockedSeats = new BitSet();
+
+    /** The numbers of the taken seats, by {@link Gender#toCode gender} and leg. */
+    private final BitSet[][] takenSeats;
+
     private final Map<String, Quota.Usage> quotasByName = new HashMap<>();
 
-    SeatPlan(DepartureDefinition definition) {
+    SeatPlan(DepartureDefinition definition, Collection<Seat> blocked) {
         coaches = definition.coaches();
-        takenSeatsByLeg = new BitSet[definition.stops().size() - 1];
-        Arrays.setAll(takenSeatsByLeg, unused -> new BitSet());
+        layout = TrainLayout.from(coaches);
+        blocked.forEach(seat -> blockedSeats.set(layout.toNumber(seat)));
+        takenSeats = new BitSet[Gender.values().length + 1][definition.stops().size() - 1];
+        for (BitSet[] seatsByLeg : takenSeats) {
+            Arrays.setAll(seatsByLeg, unused -> new BitSet());
+        }
     }
 
-    void setTaken(List<Seat> seats, int fromStop, int toStop, boolean isTaken) {
-        for (Seat seat : seats) {
+    /** Takes or frees {@code seats} on the legs, and with the gender, of {@code line}. */
+    void setTaken(List<Seat> seats, BookedLine line, boolean isTaken) {
+        setTaken(seats, line.fromStop(), line.toStop(), line.terms().gender(), isTaken);
+    }
+
+    /** Takes the best available seats for {@code group}. Returns an empty list if too few match. */
+    List<Seat> takeSeats(int fromStop, int toStop, SeatGroup group, int seatCount) {
+        BitSet freeSeats = new BitSet();
+        int firstNumber = 0;
+        for (Coach coach : coaches) {
+            freeSeats.set(firstNumber, firstNumber + coach.seatLabels().size(), group.matches(coach));
+            firstNumber += coach.seatLabels().size();
+        }
+        freeSeats.andNot(blockedSeats);
+        BitSet incompatible = new BitSet();
+        for (int code = 0; code < takenSeats.length; code++) {
             for (int leg = fromStop; leg < toStop; leg++) {
-                takenSeatsByLeg[leg].set(seat.coachIndex() * Limits.MAX_SEATS_PER_COACH + seat.seatIndex(), isTaken);
+                freeSeats.andNot(takenSeats[code][leg]);
+                if (code != Gender.toCode(group.criteria().gender())) {
+                    incompatible.or(takenSeats[code][leg]);
+                }
             }
         }
-    }
-
-    /**
-     * Takes adjacent seats, else seats in one coach, else any, in coaches with the class and kind of {@code model}. Returns
-     * an empty list if too few are free.
-     */
-    List<Seat> takeSeats(int fromStop, int toStop, Coach model, int seatCount) {
-        BitSet taken = new BitSet();
-        Arrays.stream(takenSeatsByLeg, fromStop, toStop).forEach(taken::or);
-        List<Seat> freeSeats = new ArrayList<>();
-        for (int coachIndex = 0; coachIndex < coaches.size(); coachIndex++) {
-            Coach coach = coaches.get(coachIndex);
-            int firstBit = coachIndex * Limits.MAX_SEATS_PER_COACH;
-            int endBit =
-                    firstBit + (isEquivalent(coach, model) ? coach.seatLabels().size() : 0);
-            for (int bit = taken.nextClearBit(firstBit); bit < endBit; bit = taken.nextClearBit(bit + 1)) {
-                freeSeats.add(new Seat(coachIndex, bit - firstBit));
-            }
-        }
-        if (freeSeats.size() < seatCount) {
-            return List.of();
-        }
-        int startIndex = findBestStart(freeSeats, seatCount);
-        List<Seat> seats = List.copyOf(freeSeats.subList(startIndex, startIndex + seatCount));
-        setTaken(seats, fromStop, toStop, true);
+        List<Seat> seats = Arrays.stream(layout.chooseSeats(freeSeats, incompatible, seatCount, group.criteria()))
+                .mapToObj(layout::toSeat)
+                .toList();
+        setTaken(seats, fromStop, toStop, group.criteria().gender(), true);
         return seats;
     }
 
@@ -86,44 +92,19 @@ final class SeatPlan {
 
     /** Undoes the taking of the seats or tickets of {@code line}. */
     void returnLine(BookedLine line) {
-        setTaken(line.seats(), line.fromStop(), line.toStop(), false);
+        setTaken(line.seats(), line, false);
         Quota.Usage usage = quotasByName.get(line.terms().quota());
         if (usage != null) {
             usage.usedCounts().subList(line.fromStop(), line.toStop()).replaceAll(count -> count - line.countTickets());
         }
     }
 
-    static boolean isEquivalent(Coach coach, Coach other) {
-        return coach.travelClass().equals(other.travelClass()) && coach.kind() == other.kind();
-    }
-
-    /** Groups {@code seats} by class and kind, each under the first of {@code coaches} that has them. */
-    static Map<Coach, List<Seat>> groupSeats(List<Seat> seats, List<Coach> coaches) {
-        Map<Integer, List<Seat>> groups = new LinkedHashMap<>();
+    private void setTaken(List<Seat> seats, int fromStop, int toStop, @Nullable Gender gender, boolean isTaken) {
         for (Seat seat : seats) {
-            int modelIndex = 0;
-            while (!isEquivalent(coaches.get(modelIndex), coaches.get(seat.coachIndex()))) {
-                modelIndex++;
-            }
-            groups.computeIfAbsent(modelIndex, unused -> new ArrayList<>()).add(seat);
-        }
-        Map<Coach, List<Seat>> groupsByCoach = new LinkedHashMap<>();
-        groups.forEach((modelIndex, group) -> groupsByCoach.put(coaches.get(modelIndex), group));
-        return groupsByCoach;
-    }
-
-    private static int findBestStart(List<Seat> freeSeats, int seatCount) {
-        int firstInOneCoach = -1;
-        for (int index = 0; index + seatCount <= freeSeats.size(); index++) {
-            Seat first = freeSeats.get(index);
-            Seat last = freeSeats.get(index + seatCount - 1);
-            if (first.coachIndex() == last.coachIndex()) {
-                if (last.seatIndex() - first.seatIndex() == seatCount - 1) {
-                    return index;
-                }
-                firstInOneCoach = firstInOneCoach < 0 ? index : firstInOneCoach;
+            int number = layout.toNumber(seat);
+            for (int leg = fromStop; leg < toStop; leg++) {
+                takenSeats[Gender.toCode(gender)][leg].set(number, isTaken);
             }
         }
-        return Math.max(firstInOneCoach, 0);
     }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *  82  u8   coach count
  *  83  u8   class count
  *  84  u8   the columns of the seat matrix
- *  85  u8   whether the departure is cancelled, whether any stop is, and whether it has quotas
+ *  85  u8   whether the departure is cancelled, whether any stop is, and whether it has quotas and a layout
  *  86  u16  blocked seat count
  *  88  i32  definition hash
  *  92  i32  the {@link DefinitionBlock}, or 0 if the segment has only a history
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * 112  i64  the earliest time at which the train leaves a stop
  * 120  per coach: u16 the number of its first seat, u8 seat count - 1, u8 class index
  *      per stop: u8 pickup, drop-off and cancellation flags
- *      padding to 8 bytes, then the {@link SeatMatrix}, and the {@link QuotaTable} if any
+ *      padding to 8 bytes, then the {@link SeatMatrix}, and the {@link StoredLayout} and {@link QuotaTable} if any
  * </pre>
  *
  * A departure that an operator retired has counts and a retire time of 0, and as its close time the time until which it
@@ -59,6 +59,7 @@ public final class DepartureHeader {
     private static final int STOP_CANCELLATION_FLAG = 2;
     private static final int CANCELLATION_FLAGS = WHOLE_CANCELLATION_FLAG | STOP_CANCELLATION_FLAG;
     private static final int QUOTAS_FLAG = 4;
+    private static final int LAYOUT_FLAG = 8;
     private static final Status[] STATUSES = Status.values();
 
     private final StoredDeparture departure;
@@ -200,6 +201,15 @@ public final class DepartureHeader {
         departure.image.putByte(departure.root + COUNTS_OFFSET + FLAGS_BYTE_INDEX, (byte)
                 ((getCount(counts, FLAGS_BYTE_INDEX) & ~mask) | flags));
         refresh();
+    }
+
+    void setHasLayout() {
+        writeFlags(LAYOUT_FLAG, LAYOUT_FLAG);
+    }
+
+    /** Returns whether a coach has seat properties or compartments. */
+    public boolean hasLayout() {
+        return (getCount(counts, FLAGS_BYTE_INDEX) & LAYOUT_FLAG) != 0;
     }
 
     void setHasQuotas(boolean hasQuotas) {
@@ -385,6 +395,15 @@ public final class DepartureHeader {
         return getFirstSeatNumber(Line.getCoachIndex(seat)) + Line.getSeatIndex(seat);
     }
 
+    /** Is the inverse of {@link #getSeatNumber}. */
+    public char toPackedSeat(int seatNumber) {
+        int coachIndex = getCoachCount() - 1;
+        while (getFirstSeatNumber(coachIndex) > seatNumber) {
+            coachIndex--;
+        }
+        return Line.packSeat(coachIndex, seatNumber - getFirstSeatNumber(coachIndex));
+    }
+
     public boolean hasSeat(char seat) {
         int coachIndex = Line.getCoachIndex(seat);
         return coachIndex < getCoachCount() && Line.getSeatIndex(seat) < getSeatCount(coachIndex);
@@ -498,7 +517,7 @@ public final class DepartureHeader {
         return (COACHES_OFFSET + coachCount * COACH_BYTES + stopCount + Long.BYTES - 1) & -Long.BYTES;
     }
 
-    private static int countSeats(DepartureDefinition definition) {
+    static int countSeats(DepartureDefinition definition) {
         return definition.coaches().stream()
                 .mapToInt(coach -> coach.seatLabels().size())
                 .sum();

@@ -1,10 +1,12 @@
 package io.cinnabar.inventory.state;
 
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineTerms;
 import io.cinnabar.protocol.inventory.Seat;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable line of a booking: seats on one declared departure, for the legs from one stop to another. */
 public final class Line {
@@ -12,6 +14,9 @@ public final class Line {
     private static final int QUOTA_MASK = 0xFF;
     private static final int WITHOUT_SEAT_SHIFT = 8;
     private static final int WITHOUT_SEAT_MASK = 0xFF << WITHOUT_SEAT_SHIFT;
+    private static final int GENDER_SHIFT = 16;
+    private static final int GENDER_MASK = 3 << GENDER_SHIFT;
+    private static final int WHOLE_COMPARTMENT_FLAG = 1 << 18;
 
     public int keyIndex;
     public int fromStop;
@@ -57,6 +62,24 @@ public final class Line {
 
     public void setWithoutSeatCount(int count) {
         terms = (terms & ~WITHOUT_SEAT_MASK) | count << WITHOUT_SEAT_SHIFT;
+    }
+
+    public @Nullable Gender getGender() {
+        return (terms & GENDER_MASK) == 0 ? null : Gender.fromCode((terms & GENDER_MASK) >>> GENDER_SHIFT);
+    }
+
+    public boolean isWholeCompartment() {
+        return (terms & WHOLE_COMPARTMENT_FLAG) != 0;
+    }
+
+    public boolean dependsOnCompartment() {
+        return (terms & (GENDER_MASK | WHOLE_COMPARTMENT_FLAG)) != 0;
+    }
+
+    public void setCompartmentTerms(boolean isWhole, @Nullable Gender gender) {
+        terms = (terms & ~(GENDER_MASK | WHOLE_COMPARTMENT_FLAG))
+                | Gender.toCode(gender) << GENDER_SHIFT
+                | (isWhole ? WHOLE_COMPARTMENT_FLAG : 0);
     }
 
     public int countTickets() {

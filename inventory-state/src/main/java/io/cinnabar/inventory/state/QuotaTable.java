@@ -205,7 +205,7 @@ public final class QuotaTable {
     }
 
     private int locateTable() {
-        return header.getMatrixEnd();
+        return departure.getLayout().getEnd();
     }
 
     private int locateRow(int number) {

@@ -2,9 +2,11 @@ package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.image.Prefetcher;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.Limits;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which seats are blocked, and which are sold or held on each leg. Seats are numbered across the train, and a column is
@@ -33,8 +35,37 @@ public final class SeatMatrix {
 
     /** Returns the seats of a column that are sold or held on a leg of the range. */
     public long getOccupiedSeats(int column, int fromStop, int toStop) {
+        return readLegs(locateColumn(column), column, fromStop, toStop);
+    }
+
+    /** Is {@link #getOccupiedSeats} for only the lines with {@code gender}. The departure must have compartments. */
+    public long getOccupiedSeats(Gender gender, int column, int fromStop, int toStop) {
+        return readLegs(locateColumn(gender, column), column, fromStop, toStop);
+    }
+
+    /** Returns the seats of a column that a line with another gender has on a leg of the range. No gender counts as one. */
+    public long getIncompatibleSeats(@Nullable Gender gender, int column, int fromStop, int toStop) {
+        if (!departure.getLayout().hasCompartments()) {
+            return 0;
+        }
+        if (gender == null) {
+            return getOccupiedSeats(Gender.LADIES, column, fromStop, toStop)
+                    | getOccupiedSeats(Gender.MEN, column, fromStop, toStop);
+        }
+        long seats = 0;
+        for (int leg = fromStop; leg < toStop; leg++) {
+            seats |= getOccupiedSeats(column, leg, leg + 1) & ~getOccupiedSeats(gender, column, leg, leg + 1);
+        }
+        return seats;
+    }
+
+    /** Is {@link #getFreeSeats} without the seats that are sold only on request. */
+    public long getUnrestrictedFreeSeats(int column, int fromStop, int toStop) {
+        return getFreeSeats(column, fromStop, toStop) & ~departure.getLayout().getRestrictedSeats(column);
+    }
+
+    private long readLegs(int columnOffset, int column, int fromStop, int toStop) {
         Image image = departure.image;
-        int columnOffset = locateColumn(column);
         if (!hasIgnoredSeats) {
             return image.orLongs(columnOffset + fromStop * Long.BYTES, toStop - fromStop);
         }
@@ -158,6 +189,18 @@ public final class SeatMatrix {
                 line.toStop - line.fromStop,
                 seats,
                 isOccupied ? -1 : 0);
+        Gender gender = line.getGender();
+        if (gender != null) {
+            departure.image.putLongBits(
+                    locateColumn(gender, column) + line.fromStop * Long.BYTES,
+                    line.toStop - line.fromStop,
+                    seats,
+                    isOccupied ? -1 : 0);
+        }
+    }
+
+    private int locateColumn(Gender gender, int column) {
+        return departure.getLayout().locateGenderMatrix(gender) + column * header.getLegCount() * Long.BYTES;
     }
 
     private int locateBlocked(int column) {

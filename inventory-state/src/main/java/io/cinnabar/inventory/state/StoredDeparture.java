@@ -44,6 +44,7 @@ public final class StoredDeparture {
     private final DepartureHeader header = new DepartureHeader(this);
     private final HistoryIndex historyIndex = new HistoryIndex(this);
     private final SeatMatrix seats;
+    private final StoredLayout layout = new StoredLayout(this, header);
     private final QuotaTable quotas = new QuotaTable(this, header);
     private final BookingTable bookings;
     private final BookingDraft retiredShare;
@@ -101,6 +102,10 @@ public final class StoredDeparture {
         return seats;
     }
 
+    public StoredLayout getLayout() {
+        return layout;
+    }
+
     public QuotaTable getQuotas() {
         return quotas;
     }
@@ -111,7 +116,9 @@ public final class StoredDeparture {
                 line.getQuotaNumber() == 0
                         ? null
                         : quotas.readQuota(line.getQuotaNumber()).name(),
-                line.getWithoutSeatCount());
+                line.getWithoutSeatCount(),
+                line.isWholeCompartment(),
+                line.getGender());
     }
 
     public BookingTable getBookings() {
@@ -123,7 +130,8 @@ public final class StoredDeparture {
     }
 
     public boolean hasCapacityForDefinition(DepartureDefinition definition, int encodedBytes) {
-        return !isImageFullFor(Math.max(DepartureHeader.getRootBytes(definition), encodedBytes));
+        return !isImageFullFor(Math.max(
+                DepartureHeader.getRootBytes(definition) + StoredLayout.encode(definition).length, encodedBytes));
     }
 
     public boolean isImageFullFor(int byteCount) {
@@ -140,10 +148,12 @@ public final class StoredDeparture {
 
     public void writeDefinition(DepartureDefinition definition, DepartureState state, byte[] importRecord) {
         SortedMap<Integer, Quota> keptQuotas = exists() ? quotas.readQuotas() : Collections.emptySortedMap();
-        replaceRoot(DepartureHeader.getRootBytes(definition));
+        byte[] layoutBytes = StoredLayout.encode(definition);
+        replaceRoot(DepartureHeader.getRootBytes(definition) + layoutBytes.length);
         image.putLong(root + RootLayout.RETIRED_TIME_OFFSET, 0);
         header.writeGeometry(definition);
         header.writeState(definition, state, importRecord);
+        layout.write(layoutBytes);
         if (!keptQuotas.isEmpty()) {
             quotas.writeQuotas(keptQuotas, definition.getClasses());
         }

@@ -108,7 +108,12 @@ final class ModelBooking {
                 line.seats().stream()
                         .filter(seat -> remaining.contains(line.describeSeat(lineNumber, seat)))
                         .toList(),
-                new LineTerms(line.terms().quota(), Collections.frequency(remaining, new LineSeat(lineNumber)))));
+                new LineTerms(
+                        line.terms().quota(),
+                        Collections.frequency(remaining, new LineSeat(lineNumber)),
+                        line.terms().wholeCompartment()
+                                && cancelled.stream().noneMatch(seat -> seat.lineNumber() == lineNumber),
+                        line.terms().gender())));
         lines.values().removeIf(line -> line.countTickets() == 0);
     }
 

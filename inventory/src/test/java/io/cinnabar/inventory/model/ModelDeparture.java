@@ -21,6 +21,7 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
+import io.cinnabar.protocol.inventory.SeatCriteria;
 import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
@@ -289,14 +290,19 @@ final class ModelDeparture {
         return Change.UPDATED;
     }
 
-    Line sellLine(LineRequest request, boolean isByOperator, long now) {
+    Line sellLine(LineRequest request, int maxSeatCount, boolean isByOperator, long now) {
         SaleOptions options = request.options();
         Line line = new Line(
                 this,
                 request.fromStop(),
                 request.toStop(),
                 chooseSeats(request, isByOperator, now),
-                new LineTerms(options.quota(), options.withoutSeat() ? request.seatCount() : 0));
+                new LineTerms(
+                        options.quota(),
+                        options.withoutSeat() ? request.seatCount() : 0,
+                        options.criteria().wholeCompartment(),
+                        options.criteria().gender()));
+        rejectIf(options.criteria().wholeCompartment() && line.seats().size() > maxSeatCount, Cause.BOOKING_TOO_LARGE);
         if (options.quota() != null) {
             Quota quota = quotas.get(options.quota());
             rejectIf(quota == null, Cause.QUOTA_NOT_FOUND);
@@ -325,11 +331,18 @@ final class ModelDeparture {
         if (request.options().withoutSeat()) {
             return List.of();
         }
+        ModelSeating seating = new ModelSeating(definition);
+        SeatCriteria criteria = request.options().criteria();
+        boolean isBinding = !criteria.required().isEmpty() || criteria.wholeCompartment() || criteria.gender() != null;
+        List<Line> others = listLines(request.fromStop(), request.toStop(), now);
         if (request instanceof LineRequest.NamedSeats named) {
             checkSeatsExist(named.seats());
             Set<Seat> takenSeats =
                     mapTakenSeats(named.fromStop(), named.toStop(), now).keySet();
             rejectIf(!Collections.disjoint(takenSeats, named.seats()), Cause.SEAT_UNAVAILABLE);
+            rejectIf(
+                    !named.seats().stream().allMatch(seat -> seating.isEligible(seat, criteria, others)),
+                    isBinding ? Cause.NO_MATCHING_SEATS : Cause.SEAT_UNAVAILABLE);
             return named.seats();
         }
         int classIndex = ((LineRequest.BestAvailable) request).classIndex();
@@ -337,6 +350,11 @@ final class ModelDeparture {
         List<Seat> freeSeats = listFreeSeats(
                 request.fromStop(), request.toStop(), definition.getClasses().get(classIndex), now);
         int seatCount = request.seatCount();
+        if (isBinding || definition.hasLayout()) {
+            List<Seat> seats = seating.chooseSeats(freeSeats, seatCount, criteria, others);
+            rejectIf(seats.isEmpty(), isBinding ? Cause.NO_MATCHING_SEATS : Cause.SOLD_OUT);
+            return seats;
+        }
         rejectIf(freeSeats.size() < seatCount, Cause.SOLD_OUT);
         List<List<Seat>> inOneCoach = IntStream.rangeClosed(0, freeSeats.size() - seatCount)
                 .mapToObj(index -> freeSeats.subList(index, index + seatCount))
@@ -372,7 +390,7 @@ final class ModelDeparture {
                 List<Seat> seats = assignedSeats.containsKey(line)
                         ? assignedSeats.get(line)
                         : line.seats().stream()
-                                .map(seat -> matchBookedSeat(seat, replacement))
+                                .map(seat -> matchBookedSeat(seat, line.terms(), replacement))
                                 .toList();
                 movedLines.put(line, new Line(this, fromStop, toStop, seats, line.terms()));
             }
@@ -385,6 +403,7 @@ final class ModelDeparture {
                     .forEach(seat -> IntStream.range(line.fromStop(), line.toStop())
                             .forEach(leg -> rejectIf(!occupied.add(List.of(seat, leg)), Cause.SEAT_UNAVAILABLE)));
         }
+        new ModelSeating(replacement).checkCompartments(movedLines.values());
         if (newStopIndexes != null) {
             for (Seat seat : blockedSeats) {
                 rejectIf(matchSeat(seat, replacement) == null, Cause.DEPARTURE_CHANGED);
@@ -423,6 +442,13 @@ final class ModelDeparture {
                     Cause.DEPARTURE_CHANGED);
         }
         return assignedSeats;
+    }
+
+    List<Line> listLines(int fromStop, int toStop, long now) {
+        return listLiveBookings(now).stream()
+                .flatMap(booking -> listLines(booking).stream())
+                .filter(line -> line.fromStop() < toStop && fromStop < line.toStop())
+                .toList();
     }
 
     private List<Line> listLines(ModelBooking booking) {
@@ -481,13 +507,27 @@ final class ModelDeparture {
         return replacement.findSeat(coach.label(), coach.seatLabels().get(seat.seatIndex()));
     }
 
-    private Seat matchBookedSeat(Seat seat, DepartureDefinition replacement) {
+    private Seat matchBookedSeat(Seat seat, LineTerms terms, DepartureDefinition replacement) {
         Seat match = matchSeat(seat, replacement);
         rejectIf(match == null, Cause.BOOKED_SEAT_AFFECTED);
         Coach coach = definition.coaches().get(seat.coachIndex());
         Coach newCoach = replacement.coaches().get(match.coachIndex());
         rejectIf(
                 !coach.travelClass().equals(newCoach.travelClass()) || coach.kind() != newCoach.kind(),
+                Cause.BOOKED_SEAT_AFFECTED);
+        ModelSeating before = new ModelSeating(definition);
+        ModelSeating after = new ModelSeating(replacement);
+        rejectIf(!after.listRestrictions(match).containsAll(before.listRestrictions(seat)), Cause.BOOKED_SEAT_AFFECTED);
+        rejectIf(
+                (terms.wholeCompartment() || terms.gender() != null)
+                        && !before.findCompartment(seat).stream()
+                                .map(before::getLabel)
+                                .sorted()
+                                .toList()
+                                .equals(after.findCompartment(match).stream()
+                                        .map(after::getLabel)
+                                        .sorted()
+                                        .toList()),
                 Cause.BOOKED_SEAT_AFFECTED);
         return match;
     }

@@ -23,6 +23,7 @@ import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureState.Origin;
 import io.cinnabar.protocol.inventory.DepartureState.Status;
 import io.cinnabar.protocol.inventory.DepartureSummary;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
@@ -472,7 +473,17 @@ final class ModelInventory {
         try {
             for (LineRequest request : command.lines()) {
                 ModelDeparture departure = getDeparture(request.departure());
-                Line line = departure.sellLine(request, command instanceof Command.Reaccommodate, now);
+                int otherSeatCount = booking.lines.values().stream()
+                                .filter(other -> other.departure() == departure)
+                                .mapToInt(Line::countTickets)
+                                .sum()
+                        + command.lines().stream()
+                                .skip(addedLines.size() + 1L)
+                                .filter(later -> later.departure().equals(request.departure()))
+                                .mapToInt(LineRequest::seatCount)
+                                .sum();
+                Line line =
+                        departure.sellLine(request, 64 - otherSeatCount, command instanceof Command.Reaccommodate, now);
                 int lineNumber = booking.addLine(line);
                 departure.bookings.put(booking.id, booking);
                 addedLines.add(line.toBookedLine(lineNumber, request.definitionHash()));
@@ -665,8 +676,11 @@ final class ModelInventory {
         ModelDeparture departure = getDeparture(range.departure());
         departure.checkRange(range.fromStop(), range.toStop());
         List<Integer> freeSeatCounts = departure.definition.getClasses().stream()
-                .map(travelClass -> departure
-                        .listFreeSeats(range.fromStop(), range.toStop(), travelClass, now)
+                .map(travelClass -> departure.listFreeSeats(range.fromStop(), range.toStop(), travelClass, now).stream()
+                        .filter(seat -> new ModelSeating(departure.definition)
+                                .listRestrictions(seat)
+                                .isEmpty())
+                        .toList()
                         .size())
                 .toList();
         return new Availability(
@@ -696,7 +710,16 @@ final class ModelInventory {
             coaches.computeIfAbsent(seat.coachIndex(), _ -> new ArrayList<>())
                     .add(takenSeats.getOrDefault(seat, SeatMap.State.FREE));
         }
-        return new SeatMap(departure.definition.computeHash(), List.copyOf(coaches.values()));
+        Map<Seat, List<Gender>> genders = new HashMap<>();
+        for (Gender gender : Gender.values()) {
+            departure.listLines(range.fromStop(), range.toStop(), now).stream()
+                    .filter(line -> line.terms().gender() == gender)
+                    .flatMap(line -> line.seats().stream())
+                    .distinct()
+                    .forEach(seat -> genders.computeIfAbsent(seat, _ -> new ArrayList<>())
+                            .add(gender));
+        }
+        return new SeatMap(departure.definition.computeHash(), List.copyOf(coaches.values()), genders);
     }
 
     private ManifestPage readManifest(Query.GetManifest query) {

@@ -12,6 +12,7 @@ import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DepartureState;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.ImportFence;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
@@ -24,6 +25,7 @@ import io.cinnabar.protocol.inventory.QuotaChange;
 import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
+import io.cinnabar.protocol.inventory.SeatCriteria;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -47,6 +49,8 @@ final class OperationGenerator {
 
     static final long START_TIME = Instant.parse("2030-01-02T11:59:00Z").toEpochMilli();
 
+    private static final List<String> PROPERTIES = List.of("WINDOW", "TABLE", "WHEELCHAIR", "WHEELCHAIR_NO_SEAT");
+
     private final Random random;
     private final ModelInventory model;
     private final List<DepartureId> departures;
@@ -54,6 +58,7 @@ final class OperationGenerator {
     private final List<BookingReference> earlierReferences = new ArrayList<>();
     private final Map<DepartureId, Optional<DepartureState>> earlierStates = new HashMap<>();
     private final boolean hasLargeDepartures;
+    private final boolean hasLayouts;
     private final int timedIdPercent;
     private long now = START_TIME;
 
@@ -62,6 +67,7 @@ final class OperationGenerator {
         this.model = model;
         timedIdPercent = chooseOne(List.of(0, 30, 90));
         hasLargeDepartures = random.nextInt(4) == 0;
+        hasLayouts = random.nextInt(3) == 0;
         departures = IntStream.range(0, chooseOne(List.of(2, 3, 10)))
                 .mapToObj(index -> new DepartureId("T" + index, FIRST_DATE.plusDays(chooseOne(List.of(0, 1, 1, 1)))))
                 .toList();
@@ -296,10 +302,12 @@ final class OperationGenerator {
                 .filter(found -> !found.quotas.isEmpty())
                 .isPresent();
         if (!isChosen(hasQuotas ? 40 : 1)) {
-            return SaleOptions.NONE;
+            return new SaleOptions(createCriteria(hasNamedSeats));
         }
         int number = isChosen(2) ? 65 : random.nextInt(3);
-        return new SaleOptions("Q" + number, !hasNamedSeats && isChosen(number == 0 ? 90 : 5));
+        boolean isWithoutSeat = !hasNamedSeats && isChosen(number == 0 ? 90 : 5);
+        return new SaleOptions(
+                "Q" + number, isWithoutSeat, isWithoutSeat ? SeatCriteria.NONE : createCriteria(hasNamedSeats));
     }
 
     private Command.DepartureCommand createReseating(DepartureDefinition definition) {
@@ -370,7 +378,8 @@ final class OperationGenerator {
         switch (random.nextInt(4)) {
             case 0 -> mutateList(stops, 2, Limits.MAX_STOPS, createStop());
             case 1 -> mutateList(coaches, 1, Limits.MAX_COACHES, createCoach("N" + random.nextLong()));
-            case 2 -> coaches.set(coachIndex, createCoach(coach.label()));
+            case 2 ->
+                coaches.set(coachIndex, hasLayouts && isChosen(50) ? addLayout(coach) : createCoach(coach.label()));
             default -> {
                 List<String> labels = new ArrayList<>(coach.seatLabels());
                 mutateList(labels, 1, Limits.MAX_SEATS_PER_COACH, "S" + random.nextLong());
@@ -409,7 +418,43 @@ final class OperationGenerator {
     private Coach createCoach(String label) {
         int seatCount = random.nextInt(1, hasLargeDepartures && isChosen(30) ? 257 : 12);
         Coach coach = Coach.createNumbered(label, isChosen(70) ? "standard" : "first", seatCount);
+        if (hasLayouts && isChosen(80)) {
+            return addLayout(coach);
+        }
         return isChosen(80) ? coach : new Coach(label, coach.travelClass(), Coach.Kind.BERTHS, coach.seatLabels());
+    }
+
+    private Coach addLayout(Coach coach) {
+        List<String> labels = coach.seatLabels();
+        Map<String, List<String>> properties = new HashMap<>();
+        for (String property : PROPERTIES) {
+            properties.put(
+                    property,
+                    labels.stream()
+                            .filter(_ -> isChosen(property.startsWith("WHEELCHAIR") ? 6 : 40))
+                            .toList());
+        }
+        List<List<String>> compartments = new ArrayList<>();
+        int percent = chooseOne(List.of(0, 70, 100));
+        for (int start = 0, end; start < labels.size(); start = end) {
+            end = Math.min(labels.size(), start + random.nextInt(1, isChosen(5) ? 65 : 5));
+            if (isChosen(percent)) {
+                compartments.add(labels.subList(start, end));
+            }
+        }
+        return new Coach(coach.label(), coach.travelClass(), coach.kind(), labels, properties, compartments);
+    }
+
+    private SeatCriteria createCriteria(boolean hasNamedSeats) {
+        return !isChosen(hasLayouts ? 50 : 1)
+                ? SeatCriteria.NONE
+                : new SeatCriteria(
+                        PROPERTIES.stream().filter(_ -> isChosen(8)).toList(),
+                        PROPERTIES.stream()
+                                .filter(_ -> !hasNamedSeats && isChosen(30))
+                                .toList(),
+                        !hasNamedSeats && isChosen(20),
+                        isChosen(50) ? null : chooseOne(List.of(Gender.values())));
     }
 
     private List<LineRequest> createLines() {

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The canonical encoding of a {@link DepartureDefinition}, on the wire and in the state. It starts with the id. */
+/** The canonical encoding of a {@link DepartureDefinition}, on the wire and in the state. It starts with the id, and extends to the end of its reader. */
 public final class DefinitionCodec {
     private static final int PICKUP_FLAG = 1;
     private static final int DROP_OFF_FLAG = 2;
@@ -140,6 +140,9 @@ public final class DefinitionCodec {
             }
             previous = coach;
         }
+        if (definition.hasLayout()) {
+            definition.coaches().forEach(coach -> CoachLayoutCodec.write(writer, coach));
+        }
     }
 
     private DepartureDefinition readDefinition(ByteReader reader) {
@@ -156,6 +159,9 @@ public final class DefinitionCodec {
             } else {
                 coaches.add(new Coach(label, readText(reader), reader.readEnum(KINDS), SeatLabelCodec.read(reader)));
             }
+        }
+        if (reader.getRemaining() > 0) {
+            coaches.replaceAll(coach -> CoachLayoutCodec.read(reader, coach));
         }
         return new DepartureDefinition(id, stops, coaches, salesCloseTime, retireTime);
     }

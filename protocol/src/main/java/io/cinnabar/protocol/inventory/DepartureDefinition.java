@@ -29,13 +29,18 @@ public record DepartureDefinition(
         coaches = List.copyOf(coaches);
         salesCloseTime = DefinitionCodec.normalizeTime("salesCloseTime", salesCloseTime);
         retireTime = DefinitionCodec.normalizeTime("retireTime", retireTime);
+        Set<String> properties = new HashSet<>();
         Set<String> distinctLabels = new HashSet<>();
         for (Coach coach : coaches) {
             if (!distinctLabels.add(coach.label())) {
                 throw new IllegalArgumentException(
                         "departure=%s has coach label=%s twice".formatted(id, coach.label()));
             }
+            if (coach.seatProperties() != null) {
+                properties.addAll(coach.seatProperties().keySet());
+            }
         }
+        Limits.checkRange("seat property count", properties.size(), 0, Limits.MAX_SEAT_PROPERTIES);
     }
 
     /** Creates a departure that neither closes nor retires by itself. */
@@ -46,6 +51,11 @@ public record DepartureDefinition(
     /** Returns the distinct classes in order of their first coach. A class index is an index in this list. */
     public List<String> getClasses() {
         return coaches.stream().map(Coach::travelClass).distinct().toList();
+    }
+
+    /** Returns whether a coach has seat properties or compartments. */
+    public boolean hasLayout() {
+        return coaches.stream().anyMatch(Coach::hasLayout);
     }
 
     /** Returns the index of the first stop with {@code code} at or after {@code startIndex}, or -1. */

@@ -64,6 +64,9 @@ public final class Limits {
     /** The lines that one command gives other seats. */
     public static final int MAX_SEAT_ASSIGNMENTS = 8192;
 
+    /** The distinct seat properties of a departure. */
+    public static final int MAX_SEAT_PROPERTIES = 32;
+
     public static final int MAX_QUOTAS = 64;
     public static final int MAX_QUOTA_LIMIT = 100_000;
 

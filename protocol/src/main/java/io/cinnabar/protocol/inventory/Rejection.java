@@ -63,7 +63,9 @@ public record Rejection(
         QUOTA_NOT_APPLICABLE("the quota is for another class, or differs in whether its tickets have seats"),
         QUOTA_EXHAUSTED("the quota has too few tickets left on a leg of the range"),
         QUOTA_IN_USE("a quota to remove has sold or held tickets; set its limit to 0 instead"),
-        TOO_MANY_QUOTAS("the departure would have more than 64 quotas");
+        TOO_MANY_QUOTAS("the departure would have more than 64 quotas"),
+        NO_MATCHING_SEATS(
+                "too few free seats have the required properties, or are in a compartment of the requested kind");
 
         private final String description;
 

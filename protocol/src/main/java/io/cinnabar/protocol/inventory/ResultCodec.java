@@ -12,7 +12,7 @@ import java.util.function.Function;
  * <pre>
  * u8 status, varint version, varint expiryTime if held
  * if the booking still exists: a varint coach mask per declared key, 0 for a departure that is not in the booking
- * per added line: u8 lineNumber, u16 seats if best-available
+ * per added line: u8 lineNumber, u8 seat count if it is a whole compartment, u16 seats if best-available
  * </pre>
  */
 final class ResultCodec {
@@ -38,7 +38,7 @@ final class ResultCodec {
             int lineNumber = reader.readUnsignedByte();
             List<Seat> seats = line instanceof LineRequest.NamedSeats named
                     ? named.seats()
-                    : Seat.readAll(reader, line.options().withoutSeat() ? 0 : line.seatCount());
+                    : Seat.readAll(reader, readSeatCount(reader, line));
             addedLines[index] = new BookedLine(
                     lineNumber,
                     line.departure(),
@@ -49,6 +49,13 @@ final class ResultCodec {
                     line.options().toTerms(line.seatCount()));
         }
         return new Receipt(reference, status, version, expiryTime, List.of(addedLines));
+    }
+
+    private static int readSeatCount(ByteReader reader, LineRequest line) {
+        if (line.options().criteria().wholeCompartment()) {
+            return reader.readUnsignedByte();
+        }
+        return line.options().withoutSeat() ? 0 : line.seatCount();
     }
 
     private static BookingReference readReference(ByteReader reader, Command.BookingCommand command) {

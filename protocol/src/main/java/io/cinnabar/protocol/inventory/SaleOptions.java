@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param quota the exact name of the quota from which it takes a ticket for each seat, or null
  * @param withoutSeat whether it takes only the quota's tickets. The line must be best available, and its class is ignored.
  */
-public record SaleOptions(@Nullable String quota, boolean withoutSeat) {
+public record SaleOptions(@Nullable String quota, boolean withoutSeat, SeatCriteria criteria) {
     public static final SaleOptions NONE = new SaleOptions(null, false);
 
     public SaleOptions {
@@ -20,11 +20,24 @@ public record SaleOptions(@Nullable String quota, boolean withoutSeat) {
         } else if (withoutSeat) {
             throw new IllegalArgumentException("a ticket without a seat needs a quota");
         }
+        if (withoutSeat && !criteria.equals(SeatCriteria.NONE)) {
+            throw new IllegalArgumentException("a ticket without a seat has no seat properties and no compartment");
+        }
+    }
+
+    public SaleOptions(@Nullable String quota, boolean withoutSeat) {
+        this(quota, withoutSeat, SeatCriteria.NONE);
+    }
+
+    public SaleOptions(SeatCriteria criteria) {
+        this(null, false, criteria);
     }
 
     /** Returns what a line of {@code ticketCount} tickets stores of these. */
     public LineTerms toTerms(int ticketCount) {
-        return equals(NONE) ? LineTerms.NONE : new LineTerms(quota, withoutSeat ? ticketCount : 0);
+        return equals(NONE)
+                ? LineTerms.NONE
+                : new LineTerms(quota, withoutSeat ? ticketCount : 0, criteria.wholeCompartment(), criteria.gender());
     }
 
     /** Throws {@link IllegalArgumentException} if a line that names its seats cannot have these options. */
@@ -32,17 +45,22 @@ public record SaleOptions(@Nullable String quota, boolean withoutSeat) {
         if (withoutSeat) {
             throw new IllegalArgumentException("a line without a seat cannot name seats");
         }
+        if (criteria.wholeCompartment() || !criteria.preferred().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "a line that names its seats has no preferred properties, and asks for no whole compartment");
+        }
     }
 
     public void write(ByteWriter writer) {
         DefinitionCodec.writeText(writer, quota == null ? "" : quota);
-        writer.writeBoolean(withoutSeat);
+        criteria.write(writer.writeBoolean(withoutSeat));
     }
 
     public static SaleOptions read(ByteReader reader, boolean hasNamedSeats) {
         String quota = DefinitionCodec.readText(reader);
         try {
-            SaleOptions options = new SaleOptions(quota.isEmpty() ? null : quota, reader.readBoolean());
+            SaleOptions options =
+                    new SaleOptions(quota.isEmpty() ? null : quota, reader.readBoolean(), SeatCriteria.read(reader));
             if (hasNamedSeats) {
                 options.checkNamedSeats();
             }

@@ -335,6 +335,29 @@ class InventoryApiTests {
     }
 
     @Test
+    void seatPropertiesAndCompartmentsAreStoredAndSold() {
+        String departure = "/v1/departures/N1/" + DATE;
+        String definition = "{%s}"
+                .formatted(DEFINITION.replace(
+                        "'4']", "'4'], 'seat_properties': {'WHEELCHAIR': ['4']}, 'compartments': [['1', '2']]"));
+        client.send("PUT", departure, definition.replace("[['1', '2']]", "[['1', '3']]"), null)
+                .expectProblem(400, "invalid-request");
+        client.send("PUT", departure, definition, null).expectStatus(201);
+        client.send("PUT", departure, client.get(departure).response().body(), null)
+                .expectStatus(200);
+        String ladies = "{'lines': [%s]}".formatted(formatLine("N1", "'compartment_gender': 'LADIES'"));
+
+        client.post("/v1/bookings", ladies).expectStatus(201);
+        client.post("/v1/bookings", ladies.replace("LADIES", "MEN")).expectProblem(409, "no-matching-seats");
+        client.post("/v1/bookings", "{'lines': [%s]}".formatted(formatLine("N1", "'required_properties': ['window']")))
+                .expectProblem(400, "invalid-request");
+
+        JsonNode seats = client.get(departure + "/seats").expectStatus(200).at("/coaches/1/seats");
+        assertThat(seats.at("/0/genders/0").asString()).isEqualTo("LADIES");
+        assertThat(seats.at("/3/properties/0").asString()).isEqualTo("WHEELCHAIR");
+    }
+
+    @Test
     void aKeyReturnsItsFirstResultAndRefusesAnotherPayload() {
         String departure = client.loadDeparture("K1");
         String body = "{'lines': [%s]}".formatted(formatLine("K1", "'seat_count': 4"));

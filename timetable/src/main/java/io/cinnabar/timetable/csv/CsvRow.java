@@ -132,7 +132,7 @@ public final class CsvRow {
     }
 
     /** Unlike {@link String#strip}, also removes no-break and zero-width spaces, which text pasted into a cell has. */
-    static String stripSpaces(String value) {
+    public static String stripSpaces(String value) {
         int start = 0;
         int end = value.length();
         while (start < end && isSpace(value.charAt(start))) {

@@ -117,6 +117,10 @@ final class DefinitionComparison {
             }
             addIfDifferent(changes, subject + " class", oldCoach.travelClass(), newCoach.travelClass());
             addIfDifferent(changes, subject + " kind", oldCoach.kind(), newCoach.kind());
+            if (!Objects.equals(oldCoach.seatProperties(), newCoach.seatProperties())
+                    || !Objects.equals(oldCoach.compartments(), newCoach.compartments())) {
+                changes.add(subject + " seat properties or compartments changed");
+            }
             if (!oldCoach.seatLabels().equals(newCoach.seatLabels())) {
                 changes.add("%s seats changed (%d -> %d)"
                         .formatted(
@@ -162,13 +166,17 @@ final class DefinitionComparison {
             Seat newSeat = after.findSeat(oldCoach.label(), seatLabel);
             Coach newCoach = newSeat == null ? null : after.coaches().get(newSeat.coachIndex());
             if (newCoach == null
-                    || !newCoach.travelClass().equals(oldCoach.travelClass())
-                    || newCoach.kind() != oldCoach.kind()) {
+                    || !oldCoach.isSeatKept(seatLabel, newCoach, line.terms().dependsOnCompartment())) {
                 return Optional.of("seat %s/%s %s"
                         .formatted(
                                 oldCoach.label(),
                                 seatLabel,
-                                newCoach == null ? "is removed" : "changes its class or kind"));
+                                newCoach == null
+                                        ? "is removed"
+                                        : "changes its class or kind"
+                                                + (oldCoach.hasLayout()
+                                                        ? ", its compartment or its wheelchair access"
+                                                        : "")));
             }
         }
         return Optional.empty();

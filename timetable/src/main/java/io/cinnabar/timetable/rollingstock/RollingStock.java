@@ -34,8 +34,14 @@ public final class RollingStock {
     private static final int MAX_ROW_COUNT = 500_000;
     private static final int MAX_LAYOUT_COUNT = 10_000;
     private static final List<String> LAYOUT_COLUMNS = List.of("layout", "class");
-    private static final List<String> KNOWN_LAYOUT_COLUMNS =
-            List.of("layout", "class", "kind", "seat_count", SeatLabels.COLUMN);
+    private static final List<String> KNOWN_LAYOUT_COLUMNS = List.of(
+            "layout",
+            "class",
+            "kind",
+            "seat_count",
+            SeatLabels.COLUMN,
+            LayoutColumns.PROPERTIES,
+            LayoutColumns.COMPARTMENT_SIZE);
     private static final List<String> COMPOSITION_COLUMNS = List.of("train", "coach", "layout");
     private static final List<String> KNOWN_COMPOSITION_COLUMNS = Stream.concat(
                     COMPOSITION_COLUMNS.stream(), ServiceDays.COLUMNS.stream())
@@ -79,7 +85,7 @@ public final class RollingStock {
             throw new IllegalArgumentException(
                     "layout=%s is unknown; the layouts are %s".formatted(layoutName, layouts.keySet()));
         }
-        return new Coach(label, layout.travelClass(), layout.kind(), layout.seatLabels());
+        return layout.withLabel(label);
     }
 
     public boolean hasLayoutsFile() {
@@ -190,13 +196,15 @@ public final class RollingStock {
             throw row.createError("seat_count", "differs from the row's %d labels".formatted(rowLabels.size()));
         }
         labels.addAll(rowLabels);
+        Coach extended;
         try {
-            return new Coach("layout", travelClass, kind, labels);
+            extended = new Coach("layout", travelClass, kind, labels);
         } catch (IllegalArgumentException e) {
             throw row.createError(
                     SeatLabels.COLUMN,
                     "is invalid: " + String.valueOf(e.getMessage()).replace("coach=layout", "the layout"));
         }
+        return LayoutColumns.applyColumns(extended, layout, rowLabels, row);
     }
 
     private void readCompositions(String fileName, InputStream input, Charset encoding) {
@@ -226,7 +234,7 @@ public final class RollingStock {
             if (coaches.size() == Limits.MAX_COACHES) {
                 throw row.createError("train", "has more than %d coaches".formatted(Limits.MAX_COACHES));
             }
-            coaches.add(new Coach(label, layout.travelClass(), layout.kind(), layout.seatLabels()));
+            coaches.add(layout.withLabel(label));
         });
         requireRows(fileName, compositions);
     }

@@ -31,31 +31,35 @@ final class SeatLabels {
     }
 
     static List<String> parse(CsvRow row) {
+        return parse(row, COLUMN, row.getText(COLUMN));
+    }
+
+    /** Parses {@code text}, which is a part of {@code column}. */
+    static List<String> parse(CsvRow row, String column, String text) {
         List<String> labels = new ArrayList<>();
-        for (String item :
-                SEPARATOR.split(SPACED_RANGE_MARK.matcher(row.getText(COLUMN)).replaceAll("$1"), -1)) {
+        for (String item : SEPARATOR.split(SPACED_RANGE_MARK.matcher(text).replaceAll("$1"), -1)) {
             Matcher range = RANGE.matcher(item);
             if (range.matches()) {
-                expandRange(range, labels, row);
+                expandRange(range, labels, row, column);
             } else if (LABEL.matcher(item).matches()) {
                 labels.add(item);
             } else if (!item.isEmpty()) {
                 throw row.getLocation()
                         .createError(
-                                COLUMN,
+                                column,
                                 item,
                                 "is neither a label of letters and digits nor a range such as 1..60 or 1A..15D;"
                                         + " a spreadsheet turns 1-12 into a date, but leaves 1..12 alone");
             }
             if (labels.size() > Limits.MAX_SEATS_PER_COACH) {
-                throw row.createError(COLUMN, "has more than %d seats".formatted(Limits.MAX_SEATS_PER_COACH));
+                throw row.createError(column, "has more than %d seats".formatted(Limits.MAX_SEATS_PER_COACH));
             }
         }
         return labels;
     }
 
     /** Numbers are rows and letters are positions in a row. Leading zeros of the first number set the width. */
-    private static void expandRange(Matcher range, List<String> labels, CsvRow row) {
+    private static void expandRange(Matcher range, List<String> labels, CsvRow row, String column) {
         int firstNumber = Integer.parseInt(range.group(1));
         int lastNumber = Integer.parseInt(range.group(3));
         String firstLetter = range.group(2);
@@ -67,7 +71,7 @@ final class SeatLabels {
                         && Character.isUpperCase(firstLetter.charAt(0))
                                 != Character.isUpperCase(lastLetter.charAt(0)))) {
             throw row.getLocation()
-                    .createError(COLUMN, range.group(), "is not an ascending range with ends of one form");
+                    .createError(column, range.group(), "is not an ascending range with ends of one form");
         }
         for (int number = firstNumber; number <= lastNumber && labels.size() <= Limits.MAX_SEATS_PER_COACH; number++) {
             String digits = Integer.toString(number);

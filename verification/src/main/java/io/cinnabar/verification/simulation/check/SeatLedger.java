@@ -216,9 +216,18 @@ final class SeatLedger {
                                 .toList(),
                 line.terms());
         List<Claim> claims = getLiveClaims(line.departure(), logTime);
+        List<SeatName> compartmentSeats = line.seats().stream()
+                .flatMap(seat -> {
+                    Coach coach = definition.coaches().get(seat.coachIndex());
+                    return coach.findCompartment(coach.seatLabels().get(seat.seatIndex())).stream()
+                            .map(label -> new SeatName(coach.label(), label));
+                })
+                .toList();
         for (Claim other : claims) {
+            boolean excludesOther = other.terms.gender() != claim.terms.gender();
             if (!line.seats().isEmpty()
-                    && !Collections.disjoint(other.seats, claim.seats)
+                    && (!Collections.disjoint(other.seats, claim.seats)
+                            || (excludesOther && !Collections.disjoint(other.seats, compartmentSeats)))
                     && definition.findStop(other.fromCode, 0) < line.toStop()
                     && line.fromStop() < definition.findStop(other.toCode, 0)) {
                 throw Invariant.NO_SEAT_SOLD_TWICE.createViolation(

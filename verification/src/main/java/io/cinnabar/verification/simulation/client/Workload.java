@@ -16,6 +16,7 @@ import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DeparturePage;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.LineSeat;
@@ -29,6 +30,7 @@ import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
+import io.cinnabar.protocol.inventory.SeatCriteria;
 import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.protocol.inventory.TaggedDeparture;
 import io.cinnabar.verification.simulation.check.Oracle;
@@ -103,6 +105,7 @@ public final class Workload {
         lastRetiredDeparture = departures.getFirst();
         departures.forEach(departure -> plannedCommands.add(createLoadCommand(departure)));
         plannedCommands.add(drawQuotas(departures.getFirst()));
+        plannedCommands.add(new Command.LoadDeparture(drawDefinition(departures.getFirst())));
     }
 
     public static DepartureId createDepartureId(String train) {
@@ -301,6 +304,18 @@ public final class Workload {
         if (random.nextInt(4) == 0) {
             coaches.set(2, Coach.createNumbered("3", "second", SEATS_PER_COACH - 2));
         }
+        if (departure.equals(departures.getFirst())) {
+            Coach first = coaches.getFirst();
+            coaches.set(
+                    0,
+                    new Coach(
+                            first.label(),
+                            first.travelClass(),
+                            first.kind(),
+                            first.seatLabels(),
+                            Map.of("WINDOW", List.of("1", "4", "10"), "WHEELCHAIR", List.of("12")),
+                            List.of(List.of("1", "2"), List.of("3", "4", "5"), List.of("6", "7", "8"))));
+        }
         Collections.rotate(coaches, random.nextInt(2));
         return new DepartureDefinition(departure, stops, coaches);
     }
@@ -383,13 +398,18 @@ public final class Workload {
     private LineRequest drawLine() {
         LegRange range = drawRange();
         if (range.departure().equals(departures.getFirst()) && random.nextInt(4) == 0) {
-            SaleOptions options =
-                    random.nextBoolean() ? new SaleOptions("saver", false) : new SaleOptions("bicycle", true);
+            SaleOptions options = switch (random.nextInt(4)) {
+                case 0 -> new SaleOptions("saver", false);
+                case 1 -> new SaleOptions("bicycle", true);
+                default ->
+                    new SaleOptions(new SeatCriteria(
+                            List.of(), List.of("WINDOW"), random.nextInt(4) == 0, Gender.fromCode(random.nextInt(3))));
+            };
             return new LineRequest.BestAvailable(
                     range.departure(),
                     range.fromStop(),
                     range.toStop(),
-                    1,
+                    random.nextInt(2),
                     random.nextInt(1, 3),
                     DepartureDefinition.ANY_HASH,
                     options);
