@@ -8,6 +8,7 @@ import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Parts;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.agrona.collections.IntHashSet;
 
 /**
  * A departure's {@link BookingRecordCodec shares} of bookings, each identified by its head slot. The table keeps its index, the
@@ -220,12 +221,24 @@ public final class BookingTable {
 
     /** Passes the lines of the holds that have expired, but still occupy their seats. It writes no state. */
     void forEachExpiredLine(Consumer<Line> consumer) {
-        expiryQueue.forEachDue(departure.logTime, share -> {
-            read(share, expiredHold);
-            for (int remaining = expiredHold.lineMask; remaining != 0; remaining &= remaining - 1) {
-                consumer.accept(expiredHold.getFirstLine(remaining));
+        forEachHold(departure.logTime, hold -> {
+            for (int remaining = hold.lineMask; remaining != 0; remaining &= remaining - 1) {
+                consumer.accept(hold.getFirstLine(remaining));
             }
         });
+    }
+
+    /** Passes each hold that expires up to {@code time} once, although a reused slot has several entries in the queue. */
+    private void forEachHold(long time, Consumer<BookingDraft> consumer) {
+        if (expiryQueue.isDue(time)) {
+            IntHashSet shares = new IntHashSet();
+            expiryQueue.forEachDue(time, share -> {
+                if (shares.add(share)) {
+                    read(share, expiredHold);
+                    consumer.accept(expiredHold);
+                }
+            });
+        }
     }
 
     private void ignoreSeats(int share) {

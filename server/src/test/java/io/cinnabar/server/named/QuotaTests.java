@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.client.named.NamedLine;
 import io.cinnabar.client.named.NamedLineRequest;
+import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.ReaccommodationReport;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
@@ -14,6 +15,7 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.SaleOptions;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,23 @@ class QuotaTests extends NamedInventoryTestBase {
     void expiredHoldReturnsItsTicketsBeforeAnyCommandRuns() {
         first.hold(List.of(SAVER, BICYCLE), 1000, UUID.randomUUID()).join().requireValue();
         assertThat(listUsedCounts(SOURCE)).containsExactly(1, 2);
+
+        logTime += 1000;
+
+        assertThat(listUsedCounts(SOURCE)).containsExactly(0, 0);
+    }
+
+    @Test
+    void expiredHoldInTheSlotOfAReleasedOneReturnsItsTicketsOnce() {
+        List<NamedReceipt> holds = Stream.generate(() -> first.hold(List.of(createLine("1")), 1000, UUID.randomUUID())
+                        .join()
+                        .requireValue())
+                .limit(10)
+                .toList();
+        first.update(new Command.Release(parseReference(holds.getFirst())), null)
+                .join()
+                .requireValue();
+        first.hold(List.of(SAVER), 1000, UUID.randomUUID()).join().requireValue();
 
         logTime += 1000;
 
