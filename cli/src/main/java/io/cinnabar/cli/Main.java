@@ -6,6 +6,7 @@ import io.cinnabar.cli.bench.BenchCommand;
 import io.cinnabar.cli.bench.DemoCommand;
 import io.cinnabar.cli.bench.DevCommand;
 import io.cinnabar.cli.cluster.CheckpointCommand;
+import io.cinnabar.cli.cluster.MemberCommand;
 import io.cinnabar.cli.cluster.StatusCommand;
 import io.cinnabar.cli.cluster.TransferLeaderCommand;
 import io.cinnabar.cli.cluster.UpgradeCommand;
@@ -160,6 +161,7 @@ public final class Main {
         subcommands.put("salvage", () -> new SalvageCommand());
         subcommands.put("upgrade", () -> new UpgradeCommand());
         subcommands.put("migrate", () -> new MigrateCommand());
+        subcommands.put("member", () -> new MemberCommand());
         subcommands.put("replace", () -> new ReplaceCommand());
         subcommands.put("force-vote", () -> new ForceVoteCommand());
         subcommands.put("token", () -> new TokenCommand());

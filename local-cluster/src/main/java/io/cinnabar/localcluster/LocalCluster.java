@@ -3,8 +3,11 @@ package io.cinnabar.localcluster;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.protocol.wire.ReaderIds;
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.config.ReaderDirectories;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.RuntimeDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
@@ -23,6 +26,7 @@ import java.util.Properties;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,22 +42,30 @@ public final class LocalCluster implements AutoCloseable {
     private final @Nullable PeerNetwork peerNetwork;
     private final @Nullable SiteNetwork sites;
     private final List<ReplicaProcess> replicas;
+    private final List<ReplicaAddress> readerAddresses;
+    private final List<ReplicaProcess> readers;
     private final Thread shutdownHook = new Thread(this::releaseResources, "local-cluster-shutdown");
 
     private LocalCluster(LocalClusterOptions options) {
         Path requestedDirectory = options.directory();
         isDirectoryTemporary = requestedDirectory == null;
         directory = requestedDirectory == null ? createTemporaryDirectory() : requestedDirectory.toAbsolutePath();
+        int memberCount = options.replicaCount() + options.readerCount();
         int basePort = options.basePort() != 0
                 ? options.basePort()
-                : LoopbackPorts.findFreeRange(options.replicaCount() * ReplicaAddress.PORT_COUNT);
-        addresses = IntStream.range(0, options.replicaCount())
+                : LoopbackPorts.findFreeRange(memberCount * ReplicaAddress.PORT_COUNT);
+        List<ReplicaAddress> allAddresses = IntStream.range(0, memberCount)
                 .mapToObj(index -> new ReplicaAddress("127.0.0.1", basePort + index * ReplicaAddress.PORT_COUNT))
                 .toList();
+        addresses = allAddresses.subList(0, options.replicaCount());
+        readerAddresses = allAddresses.subList(options.replicaCount(), memberCount);
         sites = options.sites();
         peerNetwork = options.hasPeerProxies() ? new PeerNetwork(addresses, sites) : null;
         replicas = IntStream.rangeClosed(1, options.replicaCount())
                 .mapToObj(replicaId -> createReplica(replicaId, options.startArguments()))
+                .toList();
+        readers = IntStream.rangeClosed(1, options.readerCount())
+                .mapToObj(number -> createReplica(ReaderIds.toMemberId(number), options.startArguments()))
                 .toList();
     }
 
@@ -63,6 +75,7 @@ public final class LocalCluster implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
         try {
             cluster.runFormatCommand(options.isTlsEnabled());
+            cluster.addReaders();
             if (options.diskBytes() != 0) {
                 cluster.formatLimitedDisks(options.diskBytes());
             }
@@ -77,6 +90,7 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster start(LocalClusterOptions options) {
         LocalCluster cluster = format(options);
         cluster.replicas.forEach(ReplicaProcess::start);
+        cluster.readers.forEach(ReplicaProcess::start);
         return cluster;
     }
 
@@ -105,7 +119,10 @@ public final class LocalCluster implements AutoCloseable {
                 ? settings
                 : settings.toBuilder()
                         .site(SiteNetwork.HOME_SITE)
-                        .addresses(getPeerNetwork().orElseThrow().listClientAddresses())
+                        .addresses(Stream.concat(
+                                        getPeerNetwork().orElseThrow().listClientAddresses().stream(),
+                                        readerAddresses.stream().map(ReplicaAddress::toString))
+                                .toList())
                         .discoverMembers(false)
                         .build();
     }
@@ -113,6 +130,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns every replica; element 0 is replica 1. */
     public List<ReplicaProcess> getReplicas() {
         return replicas;
+    }
+
+    /** Returns every reader; element 0 is reader-1. */
+    public List<ReplicaProcess> getReaders() {
+        return readers;
     }
 
     public ReplicaProcess getReplica(int replicaId) {
@@ -131,6 +153,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private synchronized void releaseResources() {
+        readers.forEach(ReplicaProcess::close);
         replicas.forEach(ReplicaProcess::close);
         getPeerNetwork().ifPresent(PeerNetwork::close);
         if (isDirectoryTemporary) {
@@ -149,15 +172,27 @@ public final class LocalCluster implements AutoCloseable {
         Directories.delete(clusterDirectory);
     }
 
+    private void addReaders() {
+        try {
+            for (ReplicaAddress address : readerAddresses) {
+                ReaderDirectories.addReader(
+                        directory, address, sites == null ? "" : SiteNetwork.HOME_SITE, ReaderList.EMPTY);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private ReplicaProcess createReplica(int replicaId, List<String> startArguments) {
-        Path replicaDirectory = directory.resolve("replica-" + replicaId);
+        Path replicaDirectory = directory.resolve(ReaderIds.formatName(replicaId));
         List<String> command =
                 new ArrayList<>(List.of(getLauncher(), "start", replicaDirectory.toString(), "--exit-with-parent"));
         command.addAll(startArguments);
         getPeerNetwork()
+                .filter(_ -> !ReaderIds.isReader(replicaId))
                 .ifPresent(network -> command.addAll(List.of("--peer-proxy", network.formatProxies(replicaId))));
         return new ReplicaProcess(
-                command, replicaDirectory.resolve("data"), directory.resolve("replica-" + replicaId + ".log"));
+                command, replicaDirectory.resolve("data"), directory.resolve(ReaderIds.formatName(replicaId) + ".log"));
     }
 
     // Using the launcher also makes it build a changed checkout once, before several replicas start at the same time.

@@ -1,5 +1,6 @@
 package io.cinnabar.localcluster;
 
+import io.cinnabar.protocol.wire.ReaderIds;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasPeerProxies whether the replicas reach each other through a {@link PeerNetwork}
  * @param diskBytes the size of each replica's {@link LimitedDisk}, or 0 to share the disk of {@code directory}
  * @param sites the delays and limits of the proxies, or null for a cluster without sites
+ * @param readerCount the readers, whose links bypass the proxies, and which share the disk of {@code directory}
  */
 public record LocalClusterOptions(
         int replicaCount,
@@ -22,48 +24,122 @@ public record LocalClusterOptions(
         int basePort,
         boolean hasPeerProxies,
         long diskBytes,
-        @Nullable SiteNetwork sites) {
+        @Nullable SiteNetwork sites,
+        int readerCount) {
     public LocalClusterOptions {
+        if (readerCount < 0 || readerCount > ReaderIds.MAX_READER_COUNT) {
+            throw new IllegalArgumentException(
+                    "readerCount=%d is outside 0..%d".formatted(readerCount, ReaderIds.MAX_READER_COUNT));
+        }
         startArguments = List.copyOf(startArguments);
         hasPeerProxies |= sites != null;
     }
 
     public static LocalClusterOptions ofReplicaCount(int replicaCount) {
-        return new LocalClusterOptions(replicaCount, null, false, List.of(), 0, false, 0, null);
+        return new LocalClusterOptions(replicaCount, null, false, List.of(), 0, false, 0, null, 0);
     }
 
     public LocalClusterOptions withDirectory(@Nullable Path newDirectory) {
         return new LocalClusterOptions(
-                replicaCount, newDirectory, isTlsEnabled, startArguments, basePort, hasPeerProxies, diskBytes, sites);
+                replicaCount,
+                newDirectory,
+                isTlsEnabled,
+                startArguments,
+                basePort,
+                hasPeerProxies,
+                diskBytes,
+                sites,
+                readerCount);
     }
 
     public LocalClusterOptions withTls(boolean isEnabled) {
         return new LocalClusterOptions(
-                replicaCount, directory, isEnabled, startArguments, basePort, hasPeerProxies, diskBytes, sites);
+                replicaCount,
+                directory,
+                isEnabled,
+                startArguments,
+                basePort,
+                hasPeerProxies,
+                diskBytes,
+                sites,
+                readerCount);
     }
 
     public LocalClusterOptions withStartArguments(List<String> arguments) {
         return new LocalClusterOptions(
-                replicaCount, directory, isTlsEnabled, arguments, basePort, hasPeerProxies, diskBytes, sites);
+                replicaCount,
+                directory,
+                isTlsEnabled,
+                arguments,
+                basePort,
+                hasPeerProxies,
+                diskBytes,
+                sites,
+                readerCount);
     }
 
     public LocalClusterOptions withBasePort(int port) {
         return new LocalClusterOptions(
-                replicaCount, directory, isTlsEnabled, startArguments, port, hasPeerProxies, diskBytes, sites);
+                replicaCount,
+                directory,
+                isTlsEnabled,
+                startArguments,
+                port,
+                hasPeerProxies,
+                diskBytes,
+                sites,
+                readerCount);
     }
 
     public LocalClusterOptions withPeerProxies(boolean isEnabled) {
         return new LocalClusterOptions(
-                replicaCount, directory, isTlsEnabled, startArguments, basePort, isEnabled, diskBytes, sites);
+                replicaCount,
+                directory,
+                isTlsEnabled,
+                startArguments,
+                basePort,
+                isEnabled,
+                diskBytes,
+                sites,
+                readerCount);
     }
 
     public LocalClusterOptions withDiskBytes(long byteCount) {
         return new LocalClusterOptions(
-                replicaCount, directory, isTlsEnabled, startArguments, basePort, hasPeerProxies, byteCount, sites);
+                replicaCount,
+                directory,
+                isTlsEnabled,
+                startArguments,
+                basePort,
+                hasPeerProxies,
+                byteCount,
+                sites,
+                readerCount);
     }
 
     public LocalClusterOptions withSites(@Nullable SiteNetwork newSites) {
         return new LocalClusterOptions(
-                replicaCount, directory, isTlsEnabled, startArguments, basePort, hasPeerProxies, diskBytes, newSites);
+                replicaCount,
+                directory,
+                isTlsEnabled,
+                startArguments,
+                basePort,
+                hasPeerProxies,
+                diskBytes,
+                newSites,
+                readerCount);
+    }
+
+    public LocalClusterOptions withReaderCount(int count) {
+        return new LocalClusterOptions(
+                replicaCount,
+                directory,
+                isTlsEnabled,
+                startArguments,
+                basePort,
+                hasPeerProxies,
+                diskBytes,
+                sites,
+                count);
     }
 }

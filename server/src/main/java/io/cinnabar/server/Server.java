@@ -16,6 +16,7 @@ import io.cinnabar.feed.ChangeFeed;
 import io.cinnabar.replica.Replica;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.maintenance.MemoryLimit;
+import io.cinnabar.replica.reader.ReaderService;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.config.ListenAddresses;
 import io.cinnabar.server.config.ServerConfiguration;
@@ -37,6 +38,7 @@ import io.cinnabar.storage.file.UnreadableFileException;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.transport.MemberTable;
 import io.cinnabar.transport.NettyPeerTransport;
+import io.cinnabar.transport.NettyReaderTransport;
 import io.cinnabar.transport.PeerSettings;
 import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
@@ -45,32 +47,18 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.RuntimeMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica with real threads, files and sockets. */
-public final class Server implements AutoCloseable {
+public final class Server extends AbstractServer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
-    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CLEAN_STOP_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration MAX_HTTP_DELAY = Duration.ofSeconds(1);
-
-    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-
-    /** Closed from first to last. */
-    private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
-
-    private volatile @Nullable HttpApi httpApi;
-
     private final ServerConfiguration configuration;
     private final ServerSecurity security;
     private final ReplicaAddress listenAddress;
@@ -168,6 +156,10 @@ public final class Server implements AutoCloseable {
                     storage,
                     configuration.cluster().clusterId(),
                     !security.isTlsEnabled() && !security.hasFormerTokens());
+            NettyReaderTransport readerTransport =
+                    new NettyReaderTransport(configuration.cluster().clusterId(), replicaId, security);
+            closeActions.addFirst(readerTransport::close);
+            ReplicaStorage openedStorage = storage;
             replica = Replica.start(
                     environment,
                     configuration.settings(),
@@ -176,6 +168,14 @@ public final class Server implements AutoCloseable {
                     registry -> {
                         feed.register(registry);
                         archiveSource.register(registry);
+                        ReaderService readers = new ReaderService(
+                                environment,
+                                configuration.settings(),
+                                openedStorage,
+                                registry,
+                                readerTransport,
+                                () -> ReaderServer.mapById(members.getAddresses()));
+                        readerTransport.start(readers.getListener(), transport);
                     });
             closeActions.remove(closeStorage);
             closeActions.addLast(archiveSource::close);
@@ -211,56 +211,15 @@ public final class Server implements AutoCloseable {
         }
     }
 
-    /**
-     * Opens the HTTP port, for a replica of the inventory. That loads many classes, so it happens in the background, and
-     * only after the rejoin has ended or has had a second. Being unable to listen is a {@link #getFailure failure}.
-     */
-    public CompletableFuture<HttpApi> startHttp(HttpSettings settings) {
-        CompletableFuture<HttpApi> started = new CompletableFuture<>();
-        Thread.ofPlatform().name("http-start").daemon().start(() -> {
-            long startNanos = System.nanoTime();
-            while (!replica.isServing() && System.nanoTime() - startNanos < MAX_HTTP_DELAY.toNanos()) {
-                LockSupport.parkNanos(MAX_HTTP_DELAY.toNanos() / 50);
-            }
-            try {
-                openHttpPort(settings, started);
-            } catch (IOException | RuntimeException e) {
-                started.completeExceptionally(e);
-                onTaskFailure(Thread.currentThread(), e);
-            }
-        });
-        return started;
-    }
-
     public Replica getReplica() {
         return replica;
-    }
-
-    /**
-     * Completes with the first exception of any task, such as a failed sync. The replica's state is then undefined, so
-     * the process must exit without draining.
-     */
-    public CompletableFuture<Throwable> getFailure() {
-        return failure;
-    }
-
-    /** Refuses new requests, hands over leadership, and waits a few seconds at most for the admitted requests. */
-    public void drain() {
-        CompletableFuture<Boolean> isDrained = new CompletableFuture<>();
-        replica.drain(() -> isDrained.complete(true));
-        isDrained.completeOnTimeout(false, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        LOGGER.info("stopping: isDrained={}", isDrained.join());
-        HttpApi api = httpApi;
-        if (api != null) {
-            // The replica has only queued the last results for the event loops.
-            api.drain(RESPONSE_TIMEOUT);
-        }
     }
 
     /**
      * Stops the peer transport, and with it the core thread, and then stores the end of the log. That lets the next start
      * trust a directory whose owner or modes have changed. A failure or a timeout equals a crash.
      */
+    @Override
     public void recordCleanStop() {
         try {
             CompletableFuture.runAsync(() -> {
@@ -271,13 +230,6 @@ public final class Server implements AutoCloseable {
                     .join();
         } catch (CompletionException e) {
             LOGGER.warn("the clean stop was not recorded: {}", e.getMessage());
-        }
-    }
-
-    @Override
-    public synchronized void close() {
-        while (!closeActions.isEmpty()) {
-            closeActions.remove().run();
         }
     }
 
@@ -318,13 +270,19 @@ public final class Server implements AutoCloseable {
         }
     }
 
-    private synchronized void openHttpPort(HttpSettings settings, CompletableFuture<HttpApi> started)
-            throws IOException {
-        if (closeActions.isEmpty()) {
-            started.cancel(false);
-            return;
-        }
-        HttpApi api = new HttpApi(
+    @Override
+    boolean isServing() {
+        return replica.isServing();
+    }
+
+    @Override
+    void startDrain(Runnable listener) {
+        replica.drain(listener);
+    }
+
+    @Override
+    HttpApi createHttpApi(HttpSettings settings) throws IOException {
+        return new HttpApi(
                 configuration.cluster(),
                 configuration.replicaId(),
                 listenAddress,
@@ -334,13 +292,5 @@ public final class Server implements AutoCloseable {
                 ProcessOutput::getDroppedCount,
                 feed,
                 settings);
-        closeActions.addFirst(api::close);
-        httpApi = api;
-        started.complete(api);
-    }
-
-    private void onTaskFailure(Thread thread, Throwable cause) {
-        LOGGER.error("the replica stops, because a task failed on thread={}", thread.getName(), cause);
-        failure.complete(cause);
     }
 }

@@ -5,6 +5,7 @@ import io.cinnabar.benchmark.metrics.Timeline;
 import io.cinnabar.benchmark.report.LoadSummary;
 import io.cinnabar.benchmark.report.Report;
 import io.cinnabar.benchmark.report.ShardResult;
+import io.cinnabar.benchmark.system.CinnabarSystem;
 import io.cinnabar.benchmark.system.SystemProvider;
 import io.cinnabar.benchmark.system.SystemUnderTests;
 import io.cinnabar.benchmark.verify.DigestVerifier;
@@ -140,6 +141,11 @@ public final class Benchmark {
         if (run.getSettings().workload().shardIndex() == 0) {
             List<StateDigest> digests = DigestVerifier.compareDigests(
                     run.getObserver(), run.getSystem().getReplicaCount(), violations);
+            if (run.getSystem() instanceof CinnabarSystem system
+                    && !system.getReaderProcesses().isEmpty()) {
+                DigestVerifier.compareReaderDigests(run.getObserver(), system, digests.getFirst(), violations);
+                report.put("readers", system.getReaderProcesses().size());
+            }
             report.put("digest_position", digests.getFirst().position())
                     .putValue(
                             "digests",

@@ -5,6 +5,8 @@ import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.ClientThreads;
 import io.cinnabar.client.ResultCallback;
+import io.cinnabar.client.admin.MemberStatus;
+import io.cinnabar.client.admin.ReaderAdministrator;
 import io.cinnabar.localcluster.LocalCluster;
 import io.cinnabar.localcluster.PeerNetwork;
 import io.cinnabar.localcluster.ReplicaProcess;
@@ -14,6 +16,7 @@ import io.cinnabar.protocol.admin.ReplicaStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Cinnabar, driven through its public client with that client's default settings. */
 public final class CinnabarSystem implements SystemUnderTests {
+    private static final Duration READER_TIMEOUT = Duration.ofMinutes(5);
+
     private final Path clientPropertiesFile;
     private final @Nullable LocalCluster cluster;
     private final ClientSettings settings;
@@ -48,6 +53,17 @@ public final class CinnabarSystem implements SystemUnderTests {
 
     public Path getClientPropertiesFile() {
         return clientPropertiesFile;
+    }
+
+    /** Returns the readers of a local cluster. */
+    public List<ReplicaProcess> getReaderProcesses() {
+        return cluster == null ? List.of() : cluster.getReaders();
+    }
+
+    /** Returns the readers' statuses, once each is a complete copy. */
+    public List<MemberStatus> waitForReaders() {
+        return new ReaderAdministrator(adminClient)
+                .requireReady(getReaderProcesses().size(), READER_TIMEOUT);
     }
 
     @Override
@@ -83,6 +99,7 @@ public final class CinnabarSystem implements SystemUnderTests {
             ClusterObserver observer = new ClusterObserver(this);
             observer.waitUntilCheckpointsEnd();
             observer.storeCheckpoint(() -> {});
+            waitForReaders();
         }
     }
 

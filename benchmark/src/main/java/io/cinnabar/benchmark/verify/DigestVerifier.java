@@ -1,10 +1,14 @@
 package io.cinnabar.benchmark.verify;
 
+import io.cinnabar.benchmark.system.CinnabarSystem;
 import io.cinnabar.benchmark.system.ClusterObserver;
 import io.cinnabar.benchmark.workload.Violations;
 import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.protocol.wire.ReaderIds;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Compares the digests of all replicas at one log position. */
@@ -31,6 +35,32 @@ public final class DigestVerifier {
                 .forEach(status -> violations.add(
                         "replicaId=%d has repairCount=%d".formatted(status.replicaId(), status.repairCount())));
         return digests;
+    }
+
+    /** Adds a violation for each reader that has repaired its state, or whose digest differs from {@code expected}. */
+    public static void compareReaderDigests(
+            ClusterObserver observer, CinnabarSystem system, StateDigest expected, Violations violations) {
+        List<ReplicaStatus> readers = observer.waitForValue(
+                "every reader has a digest at index=" + expected.index(),
+                ClusterObserver.RECOVERY_TIMEOUT,
+                () -> Optional.of(system.waitForReaders().stream()
+                                .map(reader -> Objects.requireNonNull(reader.status()))
+                                .toList())
+                        .filter(statuses -> statuses.stream()
+                                .allMatch(status -> status.digests().stream()
+                                        .anyMatch(digest -> digest.index() >= expected.index()))));
+        for (ReplicaStatus reader : readers) {
+            if (reader.repairCount() > 0
+                    || reader.digests().stream()
+                            .anyMatch(digest -> digest.index() == expected.index() && !digest.equals(expected))) {
+                violations.add("%s has repairCount=%d and digests=%s, but expected %s"
+                        .formatted(
+                                ReaderIds.formatName(reader.replicaId()),
+                                reader.repairCount(),
+                                reader.digests(),
+                                expected));
+            }
+        }
     }
 
     static void requireEqual(List<StateDigest> digests, Violations violations) {

@@ -4,6 +4,7 @@ import io.cinnabar.benchmark.report.ShardResult;
 import io.cinnabar.benchmark.scenario.Burst;
 import io.cinnabar.benchmark.scenario.CheckpointUnderLoad;
 import io.cinnabar.benchmark.scenario.Failover;
+import io.cinnabar.benchmark.scenario.ReaderRestart;
 import io.cinnabar.benchmark.scenario.Restart;
 import io.cinnabar.benchmark.scenario.Scenario;
 import io.cinnabar.benchmark.scenario.SteadyLoad;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Spec;
             BenchCommand.Latency.class,
             BenchCommand.LeaderLoss.class,
             BenchCommand.FullRestart.class,
+            BenchCommand.ReadersRestart.class,
             BenchCommand.Checkpoint.class,
             BenchCommand.Links.class,
             SitesCommand.class,
@@ -103,6 +105,31 @@ public final class BenchCommand {
         @Override
         Scenario createScenario() {
             return new Restart(duration);
+        }
+    }
+
+    @Command(
+            name = "reader-restart",
+            description = "Kills a quarter of the --readers under load, and starts them at once.")
+    static final class ReadersRestart extends ScenarioCommand {
+        @Option(
+                names = "--outage",
+                converter = Quantities.Time.class,
+                defaultValue = "30s",
+                description = "How long they are down.")
+        Duration outage;
+
+        @Option(names = "--empty-disks", description = "Erase their data.")
+        boolean hasEmptyDisks;
+
+        ReadersRestart() {
+            readerCount = 4;
+            readShare = 0.5;
+        }
+
+        @Override
+        Scenario createScenario() {
+            return new ReaderRestart(outage, hasEmptyDisks);
         }
     }
 

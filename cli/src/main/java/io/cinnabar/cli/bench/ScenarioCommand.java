@@ -41,6 +41,9 @@ abstract class ScenarioCommand implements Callable<Integer> {
     @Option(names = "--replicas", description = "Replica processes: 3, 5 or 7.")
     int replicaCount = 5;
 
+    @Option(names = "--readers", description = "Reader processes, which take the reads.")
+    int readerCount;
+
     @Option(names = "--workers", description = "Worker threads of each replica.")
     int workerCount = 8;
 
@@ -129,6 +132,10 @@ abstract class ScenarioCommand implements Callable<Integer> {
             throw new CommandLine.ParameterException(
                     commandLine, "--disk-size cannot limit the disks of a running --cluster");
         }
+        if (readerCount != 0 && (clientPropertiesFile != null || !systemName.equals(CinnabarProvider.NAME))) {
+            throw new CommandLine.ParameterException(
+                    commandLine, "--readers needs a local cluster of Cinnabar; a running --cluster brings its own");
+        }
         Scenario scenario = createScenario();
         return output.print(
                 commandLine, Benchmark.run(createSettings(scenario), scenario, commandLine.getErr()::println));
@@ -139,6 +146,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
                 .withDirectory(directory)
                 .withTls(isTlsEnabled || clientInterface == ClientInterface.HTTP)
                 .withBasePort(basePort)
+                .withReaderCount(readerCount)
                 .withDiskBytes(diskBytes)
                 .withPeerProxies(scenario.needsPeerProxies())
                 .withSites(scenario.getSites())

@@ -30,6 +30,8 @@ public final class StartArguments {
             "replica-id",
             "replicas",
             "data-directory",
+            "reader",
+            "reader-address",
             "listen-address",
             "generation",
             "site",
@@ -139,6 +141,8 @@ public final class StartArguments {
             case "replicas" -> command.replica.addresses = List.of(value.split(",", -1));
             case "data-directory" -> command.replica.dataDirectory = Path.of(value);
             case "listen-address" -> command.listenAddress = value;
+            case "reader" -> command.readerNumber = Integer.parseInt(value);
+            case "reader-address" -> command.readerAddress = value;
             case "generation" -> command.generation = Long.parseLong(value);
             case "site" -> command.siteName = value;
             case "preferred-sites" -> command.preferredSiteNames = List.of(value.split(",", -1));

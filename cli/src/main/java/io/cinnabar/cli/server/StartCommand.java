@@ -11,9 +11,12 @@ import io.cinnabar.engine.EngineSettings;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.feed.FeedSettings;
 import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.replica.maintenance.MaintenanceSettings;
+import io.cinnabar.server.AbstractServer;
+import io.cinnabar.server.ReaderServer;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.config.RollbackSettings;
 import io.cinnabar.server.config.ServerConfiguration;
@@ -32,6 +35,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -56,6 +60,19 @@ public final class StartCommand implements Callable<Integer> {
             description = "Where to listen, such as 0.0.0.0. Default: this replica's address in --replicas.")
     @Nullable
     String listenAddress;
+
+    @Option(
+            names = "--reader",
+            paramLabel = "N",
+            description = "Set by `cinnabar member add --reader`: run as reader-N.")
+    int readerNumber;
+
+    @Option(
+            names = "--reader-address",
+            paramLabel = "HOST:PORT",
+            description = "Where clients and readers reach this reader.")
+    @Nullable
+    String readerAddress;
 
     @Option(names = "--generation", description = "Set by `cinnabar replace`. Machines of a lower one are refused.")
     long generation;
@@ -139,13 +156,15 @@ public final class StartCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         prepareProcess();
-        LogLayout.selectFormat(logFormat, replica.replicaId);
-        AtomicReference<Server> started = new AtomicReference<>();
+        LogLayout.selectFormat(logFormat, getMemberId());
+        AtomicReference<AbstractServer> started = new AtomicReference<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownServer(started.get()), "shutdown"));
         if (exitsWithParent) {
             Thread.ofPlatform().name("parent-monitor").daemon().start(StartCommand::haltAtEndOfInput);
         }
-        Server server = isStandby ? Standby.takeOver(createConfiguration(), this::reloadConfiguration) : startServer();
+        AbstractServer server = readerNumber != 0
+                ? exitAtRemoval(startReader())
+                : isStandby ? Standby.takeOver(createConfiguration(), this::reloadConfiguration) : startServer();
         started.set(server);
         server.startHttp(HttpSettings.DEFAULT);
 
@@ -176,6 +195,36 @@ public final class StartCommand implements Callable<Integer> {
         return server;
     }
 
+    /** Is {@link #startServer} for a reader's directory. */
+    public ReaderServer startReader() throws IOException {
+        if (isStandby || replica.replicaId != 0) {
+            throw new IllegalArgumentException("reader=%d excludes standby and replica-id".formatted(readerNumber));
+        }
+        return new ReaderServer(createConfiguration(), getOwnAddress(), InventoryStateMachine::create);
+    }
+
+    private static ReaderServer exitAtRemoval(ReaderServer server) {
+        server.getRemoval().thenAcceptAsync(readerId -> {
+            LoggerFactory.getLogger(StartCommand.class)
+                    .warn("{} was removed from the cluster: delete its directory", ReaderIds.formatName(readerId));
+            haltProcess(ExitCode.OK);
+        });
+        return server;
+    }
+
+    private int getMemberId() {
+        return readerNumber == 0 ? replica.replicaId : ReaderIds.toMemberId(readerNumber);
+    }
+
+    private ReplicaAddress getOwnAddress() {
+        if ((readerNumber == 0) != (readerAddress == null)) {
+            throw new IllegalArgumentException("reader and reader-address must be set together");
+        }
+        return readerAddress == null
+                ? replica.getCluster().getAddress(replica.replicaId)
+                : ReplicaAddress.parse(readerAddress);
+    }
+
     private ServerConfiguration reloadConfiguration() {
         StartCommand current = StartArguments.parseAgain(
                 spec == null ? arguments : spec.commandLine().getParseResult().originalArgs());
@@ -193,7 +242,7 @@ public final class StartCommand implements Callable<Integer> {
     }
 
     /** {@code server} is null if the start has failed or not ended. */
-    private static void shutDownServer(@Nullable Server server) {
+    private static void shutDownServer(@Nullable AbstractServer server) {
         if (server != null) {
             server.drain();
             server.recordCleanStop();
@@ -213,13 +262,11 @@ public final class StartCommand implements Callable<Integer> {
         ClusterConfiguration cluster = replica.getCluster();
         return new ServerConfiguration(
                 cluster,
-                replica.replicaId,
+                getMemberId(),
                 generation,
                 listenAddress == null
                         ? null
-                        : ReplicaAddress.parse(
-                                listenAddress,
-                                cluster.getAddress(replica.replicaId).port()),
+                        : ReplicaAddress.parse(listenAddress, getOwnAddress().port()),
                 replica.resolveDataDirectory(),
                 replica.resolveSecurityDirectory(),
                 dialAddresses,

@@ -42,6 +42,9 @@ final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--replicas", paramLabel = "3|5|7", description = "The number of replicas.")
     private int replicaCount = 5;
 
+    @Option(names = "--readers", paramLabel = "N", description = "The number of readers, which fail too.")
+    private int readerCount;
+
     @Option(
             names = "--rate",
             paramLabel = "N",
@@ -99,6 +102,7 @@ final class FaultsCommand implements Callable<Integer> {
                         .withDirectory(directory)
                         .withDiskBytes(diskBytes)
                         .withBasePort(basePort)
+                        .withReaderCount(readerCount)
                         .withSites(hasSites ? SiteNetwork.createStandard(replicaCount) : null)
                         .withTls(isTlsEnabled))
                 : run.runOnRemoteCluster(ClientSettings.load(clientFile));

@@ -8,6 +8,7 @@ import io.cinnabar.verification.faults.history.Findings;
 import io.cinnabar.verification.faults.history.Promise;
 import io.cinnabar.verification.faults.injection.FaultCluster;
 import io.cinnabar.verification.faults.injection.FaultSchedule;
+import io.cinnabar.verification.faults.injection.ReaderFaults;
 import io.cinnabar.verification.faults.injection.SiteFaults;
 import io.cinnabar.verification.faults.workload.CheckedLoad;
 import io.cinnabar.verification.faults.workload.ClusterMonitor;
@@ -35,11 +36,20 @@ public record FaultRun(Duration duration, long seed, int requestsPerSecond, Cons
             try (ArchiveCheck archive = new ArchiveCheck(
                     cluster.getClientSettings(), cluster.getProcesses().getDirectory(), findings)) {
                 cluster.recoverAll();
+                ReaderFaults readerFaults = new ReaderFaults(cluster, seed, findings, eventLog);
+                readerFaults.recoverAll();
                 runLoad(
                         cluster.getClientSettings(),
                         cluster.getMonitor(),
                         findings,
-                        load -> createFaultStep(cluster, options.sites(), load, findings));
+                        load -> {
+                            Runnable step = createFaultStep(cluster, options.sites(), load, findings);
+                            return () -> {
+                                readerFaults.injectNextFaults();
+                                step.run();
+                            };
+                        },
+                        readerFaults::recoverAll);
                 if (findings.getViolations().isEmpty()) {
                     archive.checkRestore();
                 }
@@ -75,7 +85,7 @@ public record FaultRun(Duration duration, long seed, int requestsPerSecond, Cons
         }
         try (ClusterMonitor monitor = new ClusterMonitor(settings, replicaCount, findings)) {
             try {
-                runLoad(settings, monitor, findings, load -> () -> logStall(load));
+                runLoad(settings, monitor, findings, load -> () -> logStall(load), () -> {});
             } catch (Polling.NoProgressException e) {
                 reportStall(e, monitor, findings);
             }
@@ -87,7 +97,8 @@ public record FaultRun(Duration duration, long seed, int requestsPerSecond, Cons
             ClientSettings settings,
             ClusterMonitor monitor,
             Findings findings,
-            Function<CheckedLoad, Runnable> stepFactory) {
+            Function<CheckedLoad, Runnable> stepFactory,
+            Runnable faultEnder) {
         try (CheckedLoad load = new CheckedLoad(settings, monitor, requestsPerSecond, seed, findings)) {
             eventLog.accept("load started");
             Runnable step = stepFactory.apply(load);
@@ -96,6 +107,7 @@ public record FaultRun(Duration duration, long seed, int requestsPerSecond, Cons
                     && findings.getViolations().isEmpty()) {
                 step.run();
             }
+            faultEnder.run();
             eventLog.accept("audit");
             load.stopAndAudit();
         }

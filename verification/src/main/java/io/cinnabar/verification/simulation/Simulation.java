@@ -6,6 +6,7 @@ import io.cinnabar.verification.simulation.check.Counters;
 import io.cinnabar.verification.simulation.check.Invariant;
 import io.cinnabar.verification.simulation.check.Violation;
 import io.cinnabar.verification.simulation.client.ProgressChecker;
+import io.cinnabar.verification.simulation.client.ReaderSimulation;
 import io.cinnabar.verification.simulation.client.SimulatedClient;
 import io.cinnabar.verification.simulation.client.SimulatedConsumer;
 import io.cinnabar.verification.simulation.client.SnapshotScanClient;
@@ -31,6 +32,11 @@ public final class Simulation {
     private static final int SITES_SEED_PERIOD = 4;
 
     private static final int TIMED_IDS_SEED_PERIOD = 3;
+
+    /** One seed in this many has readers, unless it has an upgrade. */
+    private static final int READERS_SEED_PERIOD = 5;
+
+    private static final int MAX_READER_COUNT = 9;
 
     /** Above the log's highest write rate, since no replica can catch up over a slower link. */
     private static final long FAULTLESS_BULK_BYTES_PER_SECOND = 1_000_000;
@@ -69,7 +75,11 @@ public final class Simulation {
             if (seed % SITES_SEED_PERIOD == SITES_SEED_PERIOD - 1) {
                 cluster.drawSites();
             }
-            runCluster(cluster, hasUpgrade, seed % TIMED_IDS_SEED_PERIOD == 0);
+            runCluster(
+                    cluster,
+                    hasUpgrade,
+                    seed % TIMED_IDS_SEED_PERIOD == 0,
+                    !hasUpgrade && seed % READERS_SEED_PERIOD == 2);
         } catch (Violation e) {
             violation = e;
         } catch (RuntimeException e) {
@@ -79,7 +89,8 @@ public final class Simulation {
         return new Outcome(seed, context.events().getFingerprint(), context.counters(), violation);
     }
 
-    private static void runCluster(SimulatedCluster cluster, boolean hasUpgrade, boolean hasTimedIds) {
+    private static void runCluster(
+            SimulatedCluster cluster, boolean hasUpgrade, boolean hasTimedIds, boolean hasReaders) {
         SimulationContext context = cluster.getContext();
         if (context.drawChance(0.5)) {
             cluster.getNetwork().setBulkBytesPerSecond(context.drawLogUniform(50_000, 2_000_000));
@@ -87,6 +98,9 @@ public final class Simulation {
         if (context.drawChance(0.8)) {
             // Most of these are just below the request timeout.
             cluster.getNetwork().setDetailsDelayNanos(context.random().nextLong(200, 320) * EventQueue.MILLISECOND);
+        }
+        if (hasReaders) {
+            cluster.enableReaders();
         }
         cluster.getMachines().forEach(SimulatedMachine::start);
         Workload workload = new Workload(
@@ -97,6 +111,9 @@ public final class Simulation {
         List<SimulatedClient> clients = Stream.generate(() -> new SimulatedClient(cluster, workload, intervalNanos))
                 .limit(clientCount)
                 .toList();
+        ReaderSimulation readers = hasReaders
+                ? new ReaderSimulation(cluster, workload, (int) context.drawLogUniform(1, MAX_READER_COUNT))
+                : null;
         SimulatedConsumer consumer = new SimulatedConsumer(cluster);
         SnapshotScanClient scanClient = new SnapshotScanClient(cluster);
         if (context.drawChance(0.9)) {
@@ -104,6 +121,9 @@ public final class Simulation {
         }
         FaultInjector faults = new FaultInjector(cluster);
         RollingUpgrade upgrade = hasUpgrade ? new RollingUpgrade(cluster, faults) : null;
+        if (readers != null) {
+            readers.startFaults();
+        }
         long maxSeconds = context.drawChance(0.03) ? 60 : 8;
         context.events().runFor(context.drawLogUniform(2 * EventQueue.SECOND, maxSeconds * EventQueue.SECOND));
         faults.stop();
@@ -122,6 +142,12 @@ public final class Simulation {
         }
         ProgressChecker.checkProgress(cluster, cluster.getMachines());
         consumer.checkBookings(cluster.getMachines());
+        if (readers != null) {
+            // The voters have made progress while the readers still had their faults.
+            readers.stopFaults();
+            readers.checkProgress();
+            readers.checkRemoval();
+        }
         if (upgrade != null) {
             upgrade.checkFinalization();
         }

@@ -52,12 +52,20 @@ final class Scenario implements AutoCloseable {
         this(replicaCount, profile, seed, _ -> {});
     }
 
+    static Scenario createWithReaderSupport(int replicaCount, TestProfile profile) {
+        return new Scenario(profile, replicaCount, 1, SimulatedCluster::enableReaders);
+    }
+
     /** {@code networkSetup} precedes the first start. */
     Scenario(int replicaCount, TestProfile profile, long seed, Consumer<SimulatedNetwork> networkSetup) {
+        this(profile, replicaCount, seed, created -> networkSetup.accept(created.getNetwork()));
+    }
+
+    private Scenario(TestProfile profile, int replicaCount, long seed, Consumer<SimulatedCluster> setup) {
         context = SimulationContext.create(seed, null);
         cluster = new SimulatedCluster(context, replicaCount, profile::build);
         network = cluster.getNetwork();
-        networkSetup.accept(network);
+        setup.accept(cluster);
         startAll();
         checkProgress();
         execute(getLeader(), Workload.createLoadCommand(DEPARTURE));

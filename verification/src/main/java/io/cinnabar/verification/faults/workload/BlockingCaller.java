@@ -70,7 +70,7 @@ final class BlockingCaller {
 
     /** Reads from a random replica. */
     <T> Result<T> read(Query<T> query) {
-        return waitForResult(query, () -> session.client.submitTo(1 + random.nextInt(session.replicaCount), query));
+        return waitForResult(query, () -> session.client.submitTo(session.drawMemberId(random), query));
     }
 
     <T> Result<T> readFrom(int replicaId, Query<T> query) {

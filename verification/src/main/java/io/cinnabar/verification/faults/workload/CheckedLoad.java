@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Load on a cluster whose every reply is checked. It runs from construction until {@link #stopAndAudit}. */
 public final class CheckedLoad implements AutoCloseable {
@@ -81,7 +82,8 @@ public final class CheckedLoad implements AutoCloseable {
         ReplicaStatus leader = monitor.waitForLeader();
         long deadline = leader.logTime() + 2 * Session.REQUEST_TIMEOUT.toMillis();
         monitor.waitForStatus(leader.replicaId(), "passes log time " + deadline, status -> status.logTime() > deadline);
-        for (int replicaId : monitor.listReplicaIds()) {
+        for (int replicaId : Stream.concat(monitor.listReplicaIds().stream(), sessions.getFirst().readerIds.stream())
+                .toList()) {
             for (LoadDriver driver : drivers) {
                 joinAll(driver.streamAudits(replicaId)
                         .map(audit -> CompletableFuture.runAsync(audit, Thread::startVirtualThread))

@@ -8,6 +8,7 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.verification.faults.history.Findings;
 import io.cinnabar.verification.faults.history.Promise;
 import java.time.Duration;
@@ -40,6 +41,9 @@ final class Session implements AutoCloseable {
     final SplittableRandom random;
     final int replicaCount;
 
+    /** The member ids of the readers at the start of the session. */
+    final List<Integer> readerIds;
+
     private final String trainPrefix = UUID.randomUUID().toString().substring(0, 13);
     /** Bounded by the callers' limits on requests in flight. */
     private final BlockingQueue<Runnable> completions = new LinkedBlockingQueue<>();
@@ -53,6 +57,9 @@ final class Session implements AutoCloseable {
         this.client = CinnabarClient.connect(
                 settings.toBuilder().requestTimeout(REQUEST_TIMEOUT).build());
         this.replicaCount = replicaCount;
+        this.readerIds = Polling.waitForResult("a replica lists the readers", client::getReaders).readers().stream()
+                .map(ReaderList.Reader::id)
+                .toList();
         this.random = random;
         this.findings = findings;
     }
@@ -60,6 +67,12 @@ final class Session implements AutoCloseable {
     /** Returns an id that no other session or run uses. */
     DepartureId createDepartureId() {
         return new DepartureId("verify-" + trainPrefix + "-" + departureCount++, LocalDate.of(2100, 1, 1));
+    }
+
+    /** Returns a voter's or a reader's id. */
+    int drawMemberId(SplittableRandom source) {
+        int index = source.nextInt(replicaCount + readerIds.size());
+        return index < replicaCount ? index + 1 : readerIds.get(index - replicaCount);
     }
 
     /** Loads a new departure. Coach {@code i} has class {@code i}. */

@@ -1,14 +1,19 @@
 package io.cinnabar.verification.simulation.cluster;
 
+import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.Site;
 import io.cinnabar.cluster.SiteLayout;
 import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -25,6 +30,9 @@ public final class SimulatedCluster implements AutoCloseable {
 
     private final SimulatedNetwork network;
     private final GapChecker gaps;
+    private final UUID clusterId;
+    private final List<SimulatedReader> readers = new ArrayList<>();
+    private @Nullable ReaderNetwork readerNetwork;
 
     public SimulatedCluster(SimulationContext context, int replicaCount, Supplier<MachineProfile> profiles) {
         this(context, replicaCount, profiles, SoftwareVersion.FORMAT_VERSIONS);
@@ -36,7 +44,7 @@ public final class SimulatedCluster implements AutoCloseable {
         network = new SimulatedNetwork(context, endpoints, replicaCount + 1);
         gaps = new GapChecker(context, machines, replicaCount);
         context.oracle().setCommitListener(entry -> DurabilityChecker.checkEntry(machines, gaps, entry));
-        UUID clusterId = new UUID(context.random().nextLong(), context.random().nextLong());
+        clusterId = new UUID(context.random().nextLong(), context.random().nextLong());
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
             DirectoryIdentity identity = new DirectoryIdentity(clusterId, replicaId, replicaCount);
             machines.add(new SimulatedMachine(context, network, gaps, identity, replicaId, profiles.get(), release));
@@ -65,6 +73,30 @@ public final class SimulatedCluster implements AutoCloseable {
                 machines.stream().map(_ -> context.drawElement(siteNames)).toList(),
                 siteNames.subList(0, context.random().nextInt(siteNames.size())));
         network.setSites(layout, name -> distanceNanos.get(siteNames.indexOf(name)));
+    }
+
+    /** Makes the voters serve readers. It precedes the first start. */
+    public void enableReaders() {
+        ReaderNetwork links = new ReaderNetwork(context);
+        readerNetwork = links;
+        machines.forEach(machine -> machine.enableReaders(links, this::getVoterAddresses));
+    }
+
+    /** Adds a reader with an empty disk, in the site of a random voter. */
+    public SimulatedReader addReader(MachineProfile profile) {
+        Site site = network.getSite(context.drawElement(machines).getId());
+        readers.add(new SimulatedReader(this, clusterId, ReaderIds.toMemberId(readers.size() + 1), site, profile));
+        return readers.getLast();
+    }
+
+    public ReaderNetwork getReaderNetwork() {
+        return Objects.requireNonNull(readerNetwork, "readers are not enabled");
+    }
+
+    Map<Integer, ReplicaAddress> getVoterAddresses() {
+        return machines.stream()
+                .collect(Collectors.toMap(
+                        SimulatedMachine::getId, machine -> ReaderNetwork.getAddress(machine.getId())));
     }
 
     public SimulationContext getContext() {
@@ -111,6 +143,7 @@ public final class SimulatedCluster implements AutoCloseable {
     /** Frees the native memory of the replicas and of the oracle. */
     @Override
     public void close() {
+        readers.forEach(SimulatedReader::kill);
         endpoints.forEach(SimulatedMachine::kill);
         context.oracle().close();
     }

@@ -1,6 +1,8 @@
 package io.cinnabar.verification.simulation.cluster;
 
 import io.cinnabar.cluster.PeerListener;
+import io.cinnabar.cluster.ReaderTransport;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.feed.ChangeFeed;
@@ -12,6 +14,8 @@ import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.replica.Replica;
 import io.cinnabar.replica.ReplicaEnvironment;
+import io.cinnabar.replica.ReplicaRegistry;
+import io.cinnabar.replica.reader.ReaderService;
 import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.checkpoint.UncertainCommitException;
@@ -25,7 +29,10 @@ import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.Invariant;
 import io.cinnabar.verification.simulation.check.TrackedCommand;
 import io.cinnabar.verification.simulation.check.Violation;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -49,6 +56,8 @@ public final class SimulatedMachine {
     private MachineProfile profile;
     private VersionRange release;
     private @Nullable RunningReplica process;
+    private @Nullable ReaderNetwork readerNetwork;
+    private Supplier<Map<Integer, ReplicaAddress>> voterAddresses = Map::of;
     private @Nullable StorageException storageFailure;
     private byte @Nullable [] corruptedEnvelope;
     private Runnable exitListener = () -> {};
@@ -97,6 +106,11 @@ public final class SimulatedMachine {
                 new SimulatedMachine(context, network, duplicateGaps, identity, duplicateEndpointId, profile, release);
         duplicate.disk.erase();
         return duplicate;
+    }
+
+    void enableReaders(ReaderNetwork links, Supplier<Map<Integer, ReplicaAddress>> addresses) {
+        readerNetwork = links;
+        voterAddresses = addresses;
     }
 
     public MemoryFileSystem getDisk() {
@@ -205,6 +219,9 @@ public final class SimulatedMachine {
             ended.feed().close();
             ended.replica().close();
             network.onProcessEnded(endpointId);
+            if (readerNetwork != null) {
+                readerNetwork.onProcessEnded(getId());
+            }
         }
         disk.restart();
     }
@@ -340,12 +357,27 @@ public final class SimulatedMachine {
                 incarnation,
                 storage.directory().getClusterVersion());
         ChangeFeed feed = new ChangeFeed(environment, profile.getFeedSettings());
-        Replica replica = Replica.start(environment, profile.settings(), storage, checker, feed::register);
+        Replica replica = Replica.start(environment, profile.settings(), storage, checker, registry -> {
+            feed.register(registry);
+            registerReaderService(environment, storage, registry);
+        });
         process = new RunningReplica(replica, feed, threads, replica.getPeerListener(), fence);
         fence.start(process.listener()::onSuperseded);
         gaps.observeStart(this, replica.getGapIndex());
         scheduleTick(process, profile.tickNanos());
         network.onProcessStarted(endpointId);
+    }
+
+    private void registerReaderService(
+            ReplicaEnvironment environment, ReplicaStorage storage, ReplicaRegistry registry) {
+        if (readerNetwork != null) {
+            List<ReaderService> services = new ArrayList<>();
+            ReaderTransport transport = readerNetwork.createTransport(
+                    getId(),
+                    action -> notifyListener(_ -> services.forEach(service -> action.accept(service.getListener()))));
+            services.add(
+                    new ReaderService(environment, profile.settings(), storage, registry, transport, voterAddresses));
+        }
     }
 
     private void handleRepair() {

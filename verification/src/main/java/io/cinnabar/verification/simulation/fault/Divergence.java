@@ -11,6 +11,7 @@ import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulationContext;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Makes one replica's state differ from that of the others. */
@@ -21,6 +22,15 @@ public final class Divergence {
 
     /** Makes {@code machine} store a wrong id for a booking that no client reads, so that only digests can tell. */
     public static void inject(SimulatedCluster cluster, SimulatedMachine machine) {
+        inject(
+                cluster,
+                machine::corruptExecution,
+                cluster.listMachines(other -> !other.equals(machine) && other.isServing()));
+    }
+
+    /** Passes the purchase to {@code corrupter}, and sends it to one of {@code receivers}. */
+    public static void inject(
+            SimulatedCluster cluster, Consumer<TrackedCommand> corrupter, List<SimulatedMachine> receivers) {
         SimulationContext context = cluster.getContext();
         Command.Buy purchase = new Command.Buy(
                 new BookingId(0, context.random().nextLong()),
@@ -29,8 +39,7 @@ public final class Divergence {
         List<TrackedCommand> commands = Stream.<Command<?>>of(Workload.createLoadCommand(DEPARTURE), purchase)
                 .map(command -> context.oracle().trackCommand(command, 10_000))
                 .toList();
-        machine.corruptExecution(commands.getLast());
-        List<SimulatedMachine> others = cluster.listMachines(other -> !other.equals(machine) && other.isServing());
-        Attempt.sendCommands(context, context.drawElement(others), commands);
+        corrupter.accept(commands.getLast());
+        Attempt.sendCommands(context, context.drawElement(receivers), commands);
     }
 }

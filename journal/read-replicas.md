@@ -1,0 +1,32 @@
+# Read replicas
+
+**Problem.** A sale comes with 100 to 1,000 availability queries, and at most seven voters could answer them. More voters would slow
+every commit, and each peer takes six connections.
+
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Inside Raft? | Outside. A reader subscribes to committed entries. | Learners: the leader's link would carry a copy for each, and every monitor (memory, disk, digests, lag) would need an exception. One forgotten exception lets a reader stop sales. |
+| Freshness | A read index through the publisher. At each hop a read joins only a request that is sent later. | Leases depend on clocks. Asking the leader directly puts 48 readers on its core thread. |
+| Rejoin | The voters' `Recovery`, unchanged, on five slots that stand for three voters and two readers. Its sites make it prefer the readers. | A second implementation. Only readers as sources: copies of one diverged reader would agree. |
+| Serving a rejoin | A second `FetchServer` with its own leases, which nothing else consults. Beyond three leases a source reports its digest and closes the snapshot. | Flags in the voters' server: retention, yielding and the throttle each read it. |
+| Who is a reader? | A certificate admits it. Voters gossip and store a table that only merges, with removed numbers as tombstones. | The log or the manifests: a skip passes over entries, and a reader must be refused before a voter has any state. |
+| Ids | Never reused, so a removal needs no generation. | 127 ids with generations, which fit the protocol's byte but need two numbers everywhere. |
+| Commands on a reader | Refused. | Forwarding: a reader would become an origin of payloads, on which commits wait. |
+| Forced votes | Messages carry the ids of the forces that their log follows. A reader with other ids exits, and erases its data at the next start. | Comparing terms: a forced cluster reuses them. A reader that is *ahead* of the new log would pass every read index, and answer from the lost history. |
+
+## What failed
+
+- A reader without a publisher accepted subscribers, and the tree formed at 500 ms for each. It now denies them.
+- Readers with low ids, which have few candidates, starved. A lower id now displaces the highest subscriber.
+- Publishers first sent only from the log's cache. A follower evicts an entry as soon as it is dispatched and 8 MiB old, so a reader that
+  was one window behind needed a rejoin. Simulator seeds 2042 and 2852 repeated that for ever. A subscription now keeps references to four windows.
+- The subscriber acknowledged by its own idea of the window, which need not be the publisher's. The publisher now asks.
+- Guess: a reader could export `cinnabar_sales_state{state="running"}` like a voter. That silences the alert on stopped sales, whose rule takes the maximum.
+
+## Question for separate machines
+
+One machine cannot show whether reads grow with the readers, since they share its cores. With 5 voters, 4 to 32 readers and generators on
+machines of 8 cores: is the highest rate with p99 under 20 ms at least 80% of linear, does it reach 10 million/s, and does the commands'
+p99 rise by at most 20%? The suspects are the follower's link, which carries three copies of the log, and the second hop of a read index.

@@ -1,0 +1,209 @@
+package io.cinnabar.server;
+
+import io.cinnabar.api.connection.ClientListener;
+import io.cinnabar.api.connection.ClientListenerSettings;
+import io.cinnabar.api.endpoint.HttpApi;
+import io.cinnabar.api.http.HttpSettings;
+import io.cinnabar.api.metrics.ReplicaMonitor;
+import io.cinnabar.client.transport.Transport;
+import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.engine.StateMachine;
+import io.cinnabar.protocol.wire.ReaderIds;
+import io.cinnabar.replica.ReplicaEnvironment;
+import io.cinnabar.replica.ReplicaObserver;
+import io.cinnabar.replica.reader.ReadReplica;
+import io.cinnabar.replica.reader.ReaderEnvironment;
+import io.cinnabar.replica.reader.ReaderMetadata;
+import io.cinnabar.replica.storage.ReplicaStorage;
+import io.cinnabar.server.config.ListenAddresses;
+import io.cinnabar.server.config.ServerConfiguration;
+import io.cinnabar.server.runtime.FullDiskRetry;
+import io.cinnabar.server.runtime.MachineMemory;
+import io.cinnabar.server.runtime.ProcessOutput;
+import io.cinnabar.server.runtime.ReplicaThreads;
+import io.cinnabar.server.runtime.ResidentMemory;
+import io.cinnabar.server.runtime.SpaceReclaimer;
+import io.cinnabar.server.runtime.StatePrefaulter;
+import io.cinnabar.server.security.TlsMarker;
+import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.transport.NettyReaderTransport;
+import io.cinnabar.transport.security.ServerSecurity;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.RuntimeMXBean;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A reader with real threads, files and sockets. */
+public final class ReaderServer extends AbstractServer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReaderServer.class);
+
+    private final CompletableFuture<Integer> removal = new CompletableFuture<>();
+    private final ServerConfiguration configuration;
+    private final ServerSecurity security;
+    private final ReplicaAddress listenAddress;
+    private final ReadReplica replica;
+    private final ReplicaMonitor monitor;
+
+    /**
+     * Opens the data directory, and starts to fetch the state and to listen for clients.
+     *
+     * @param configuration has the reader's member id, and the voters through which it finds the cluster
+     * @param address where clients and other readers reach it
+     */
+    public ReaderServer(ServerConfiguration configuration, ReplicaAddress address, Supplier<StateMachine> stateMachines)
+            throws IOException {
+        this.configuration = configuration;
+        try {
+            int readerId = configuration.replicaId();
+            UUID clusterId = configuration.cluster().clusterId();
+            TlsMarker.requireCredentials(configuration.dataDirectory(), configuration.securityDirectory());
+            ServerSecurity.preload(configuration.securityDirectory());
+            ReplicaThreads threads =
+                    new ReplicaThreads(configuration.settings().engine().workerCount(), this::onTaskFailure);
+            closeActions.add(threads::close);
+            threads.getBackground().execute(Transport::preload);
+            FileSystem fileSystem = new DiskFileSystem(configuration.dataDirectory(), new SpaceReclaimer()::tryReclaim);
+            ReaderMetadata.eraseAbandonedData(fileSystem);
+            ReplicaStorage storage = FullDiskRetry.callUntilSpace(() -> ReplicaStorage.open(
+                    fileSystem,
+                    ReaderMetadata.createIdentity(clusterId, readerId),
+                    configuration.settings(),
+                    stateMachines,
+                    threads.getBackground()));
+            Runnable closeStorage = storage::close;
+            closeActions.add(closeStorage);
+
+            security = ServerSecurity.load(configuration.securityDirectory(), configuration.cluster(), readerId, 0);
+            closeActions.add(security::close);
+            if (security.isTlsEnabled()) {
+                FullDiskRetry.runUntilSpace(() -> TlsMarker.createIfAbsent(fileSystem));
+            } else if (!ServerSecurity.isLoopback(address.host())) {
+                throw new IOException("reader-address=%s is not on loopback and so needs TLS".formatted(address));
+            }
+            listenAddress = ListenAddresses.chooseAddress(
+                    configuration, address, security.isTlsEnabled(), ServerSecurity::isLoopback);
+            NettyReaderTransport transport = new NettyReaderTransport(clusterId, readerId, security);
+            closeActions.addFirst(transport::close);
+
+            RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
+            ReplicaEnvironment environment = new ReplicaEnvironment(
+                    ReadReplica.createEnvironmentIdentity(clusterId, readerId),
+                    configuration.site(),
+                    stateMachines,
+                    fileSystem,
+                    transport,
+                    threads.startExecutors(transport.getControlExecutor()),
+                    System::nanoTime,
+                    System::currentTimeMillis,
+                    runtime.getUptime(),
+                    new SecureRandom().nextLong(),
+                    storage.directory().getClusterVersion());
+            replica = ReadReplica.start(
+                    environment,
+                    new ReaderEnvironment(
+                            readerId,
+                            address,
+                            mapById(configuration.cluster().addresses()),
+                            transport,
+                            () -> removal.complete(readerId)),
+                    configuration.settings(),
+                    storage,
+                    ReplicaObserver.NONE);
+            closeActions.remove(closeStorage);
+            closeActions.addLast(replica::close);
+            transport.start(replica.getListener(), listenAddress);
+            threads.startTimer(replica::tick, () -> false);
+            StatePrefaulter prefaulter = new StatePrefaulter(replica::prefaultState);
+            closeActions.add(prefaulter::close);
+            threads.getBackground().execute(prefaulter::start);
+            replica.setProcessGauges(
+                    security::getCertificateExpiryMillis, () -> ResidentMemory.readBytes(runtime.getPid()));
+            replica.setMemoryLimit(
+                    MachineMemory.computeLimit(createSoleConfiguration(address), /* hasStandby= */ false));
+
+            monitor = new ReplicaMonitor(replica, transport, 1, 1);
+            ClientListener listener = ClientListener.start(
+                    clusterId,
+                    readerId,
+                    listenAddress,
+                    this::listVoterAddresses,
+                    security,
+                    monitor.getHandler(),
+                    stateMachines,
+                    ClientListenerSettings.DEFAULT);
+            closeActions.addFirst(listener::close);
+            LOGGER.info("{} listens on {}", ReaderIds.formatName(readerId), listenAddress);
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Returns the addresses by replica id. */
+    static Map<Integer, ReplicaAddress> mapById(List<ReplicaAddress> addresses) {
+        return IntStream.range(0, addresses.size())
+                .boxed()
+                .collect(Collectors.toMap(index -> index + 1, addresses::get));
+    }
+
+    public ReadReplica getReplica() {
+        return replica;
+    }
+
+    /** Completes with the reader's id once it has learned of its removal. It then refuses every read. */
+    public CompletableFuture<Integer> getRemoval() {
+        return removal;
+    }
+
+    @Override
+    boolean isServing() {
+        return replica.isServing();
+    }
+
+    @Override
+    HttpApi createHttpApi(HttpSettings settings) throws IOException {
+        return new HttpApi(
+                configuration.cluster(),
+                configuration.replicaId(),
+                listenAddress,
+                this::listVoterAddresses,
+                security,
+                monitor,
+                ProcessOutput::getDroppedCount,
+                null,
+                settings);
+    }
+
+    @Override
+    void startDrain(Runnable listener) {
+        replica.drain(listener);
+    }
+
+    private List<ReplicaAddress> listVoterAddresses() {
+        return List.copyOf(new TreeMap<>(replica.getVoters()).values());
+    }
+
+    /** A reader's memory limit assumes that it has its machine to itself. */
+    private ServerConfiguration createSoleConfiguration(ReplicaAddress address) {
+        return new ServerConfiguration(
+                new ClusterConfiguration(configuration.cluster().clusterId(), List.of(address)),
+                1,
+                configuration.dataDirectory(),
+                configuration.securityDirectory(),
+                Map.of(),
+                configuration.settings(),
+                configuration.stateMemoryBytes());
+    }
+}
