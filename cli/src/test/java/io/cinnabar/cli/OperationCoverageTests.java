@@ -32,7 +32,7 @@ class OperationCoverageTests {
             case CANCEL, CANCEL_SEATS -> new Exposure("cancel", "post", BOOKING + "/cancel");
             case EXCHANGE -> new Exposure("exchange", "post", BOOKING + "/exchange");
             case ERASE_DETAILS -> new Exposure("erase-details", "post", BOOKING + "/erase-details");
-            case GET_BOOKING -> new Exposure("booking", "get", BOOKING);
+            case GET_BOOKING, GET_SELLER_BOOKING -> new Exposure("booking", "get", BOOKING);
             case LOAD_DEPARTURE -> new Exposure("import", "put", DEPARTURE);
             case SET_SALES_OPEN, CONDITIONAL -> new Exposure("close-sales", "put", DEPARTURE + "/sales");
             case SET_CANCELLED -> new Exposure("cancel-departure", "post", DEPARTURE + "/cancel");

@@ -95,6 +95,11 @@ public final class SynchronousEngine implements AutoCloseable {
         callerName = name;
     }
 
+    /** Returns the caller of the command that was executed last, while its batch runs. */
+    public byte[] getCallerName() {
+        return callerName;
+    }
+
     /** Executes the commands of a valid {@link CommandBatch}, packed or not, each with its caller. */
     public void executeBatch(byte[] payload, long logTime, ResultConsumer consumer) {
         byte[] batch = PayloadCodec.unpack(payload);

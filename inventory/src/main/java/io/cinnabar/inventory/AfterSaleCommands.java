@@ -78,7 +78,7 @@ final class AfterSaleCommands {
 
     private @Nullable Cause replaceLines(EventType eventType) {
         if (allocator.readDuplicate()) {
-            return Cause.DUPLICATE_BOOKING;
+            return workspace.getDuplicateCause();
         }
         int replacedLineMask = getSelectedLineMask();
         workspace.removeLines(replacedLineMask);

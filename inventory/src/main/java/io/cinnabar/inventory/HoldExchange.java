@@ -50,7 +50,7 @@ final class HoldExchange {
     private @Nullable Cause checkCapacity() {
         workspace.readBooking();
         if (allocator.readDuplicate()) {
-            return Cause.DUPLICATE_BOOKING;
+            return workspace.getDuplicateCause();
         }
         booking.removeLines(afterSale.getSelectedLineMask());
         return allocator.checkLimits(request.flag ? request.tailLength : booking.getDetailsLength());

@@ -7,6 +7,7 @@ import io.cinnabar.inventory.state.Line;
 import io.cinnabar.inventory.state.QuotaTable;
 import io.cinnabar.inventory.state.SeatMatrix;
 import io.cinnabar.inventory.state.StoredDeparture;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
@@ -112,7 +113,20 @@ final class LineAllocator {
         }
         cause = line.seatCount == 0 ? null : findSeats(header, requested);
         SaleOptions options = requested.options;
-        return cause != null || options == null || options.quota() == null ? cause : checkQuota(line, options.quota());
+        if (cause == null && options != null && options.quota() != null) {
+            cause = checkQuota(line, options.quota());
+        }
+        return cause == null && booking.isHeld() && exceedsHoldLimit(line.keyIndex) ? Cause.HOLD_LIMIT_EXCEEDED : cause;
+    }
+
+    /** A limit across departures would make all of a retailer's holds conflict with each other. */
+    private boolean exceedsHoldLimit(int keyIndex) {
+        byte[] caller = departures.getContext().getCallerName();
+        return CallerNames.isRetailer(caller)
+                && booking.countSeats(keyIndex)
+                                + request.countSeats(keyIndex)
+                                + departures.get(keyIndex).getBookings().countHeldSeats(caller, booking)
+                        > CallerNames.getMaxHeldSeats(caller);
     }
 
     private @Nullable Cause checkQuota(Line line, String name) {

@@ -50,7 +50,7 @@ final class OperationHandlers {
             case FENCED_IMPORT, RECORDED_IMPORT -> new ImportHandlers.FencedImport();
             case SET_FEED_RECORDS -> new ImportHandlers.SetFeedRecords();
             case LIST_DEPARTURES, SCAN_DEPARTURES -> new QueryHandlers.ListDepartures();
-            case GET_BOOKING -> new QueryHandlers.GetBooking();
+            case GET_BOOKING, GET_SELLER_BOOKING -> new QueryHandlers.GetBooking();
             case GET_TIMETABLE_REVISIONS -> new SearchHandlers.GetRevisions();
             case LIST_DEFINITIONS -> new SearchHandlers.ListDefinitions();
             case SET_TIME_ZONES -> new SearchHandlers.SetTimeZones();

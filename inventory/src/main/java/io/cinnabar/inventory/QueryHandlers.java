@@ -4,10 +4,13 @@ import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.Varints;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,12 @@ final class QueryHandlers {
         @Override
         void parse(Request request, ByteReader reader) {
             request.readBookingId();
+            if (request.opcode == Opcode.GET_SELLER_BOOKING) {
+                request.seller = reader.readBytes(request.readByte("seller length", 1, Limits.MAX_NAME_BYTES));
+                if (CallerNames.isRetailer(request.seller)) {
+                    throw new MalformedMessageException("the seller is not the name of a token");
+                }
+            }
         }
 
         @Override

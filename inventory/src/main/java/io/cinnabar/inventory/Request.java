@@ -97,6 +97,9 @@ final class Request {
     @Nullable
     QuotaChange quotaChange;
 
+    /** The seller that a {@link Opcode#GET_SELLER_BOOKING} requires. */
+    byte[] seller = {};
+
     final RequestedLine[] lines = new RequestedLine[Limits.MAX_LINES_PER_BOOKING];
     int lineCount;
 

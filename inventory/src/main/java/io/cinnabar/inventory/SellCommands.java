@@ -57,7 +57,7 @@ final class SellCommands {
             boolean isExpired = booking.isHeld() && departures.getLogTime() >= booking.getExpiryTime();
             return isExpired && departures.getRules().hasBookingHistory()
                     ? Cause.BOOKING_ENDED
-                    : Cause.DUPLICATE_BOOKING;
+                    : workspace.getDuplicateCause();
         }
         return switch (workspace.findOutcome()) {
             case UNKNOWN -> null;

@@ -7,8 +7,10 @@ import io.cinnabar.inventory.state.BookingReader;
 import io.cinnabar.inventory.state.BookingWriter;
 import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.Line;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
@@ -45,6 +47,9 @@ final class Workspace {
         booking.reset(idHigh, idLow);
         for (int remaining = keyMask; remaining != 0; remaining &= remaining - 1) {
             if (reader.readShare(Integer.numberOfTrailingZeros(remaining))) {
+                if (isForeignBooking()) {
+                    return Cause.BOOKING_NOT_FOUND;
+                }
                 if (booking.isHeld() && departures.getLogTime() >= booking.getExpiryTime()) {
                     return Cause.HOLD_EXPIRED;
                 }
@@ -92,6 +97,20 @@ final class Workspace {
             return null;
         }
         return booking.isHeld() ? Cause.NOT_PURCHASED : Cause.ALREADY_PURCHASED;
+    }
+
+    /** Returns whether the draft is another seller's booking, of which a retailer learns nothing. */
+    boolean isForeignBooking() {
+        if (!request.opcode.isCommand()) {
+            return request.opcode == Opcode.GET_SELLER_BOOKING && !booking.hasSeller(request.seller);
+        }
+        byte[] caller = departures.getContext().getCallerName();
+        return CallerNames.isRetailer(caller) && !booking.hasSeller(caller);
+    }
+
+    /** Returns the rejection for the booking in the draft, which has an id that the request needs. */
+    Cause getDuplicateCause() {
+        return isForeignBooking() ? Cause.BOOKING_ENDED : Cause.DUPLICATE_BOOKING;
     }
 
     /** Frees the seats of the draft's lines in {@code lineMask}, and removes those lines. */

@@ -241,22 +241,35 @@ final class ClientConnection extends FramedConnection {
         supervisor.getActiveClientMeter().recordRequest(lastRequestNanos, nowNanos);
         lastRequestNanos = nowNanos;
         int count = RequestValidator.countEnvelopes(envelopes, isCommand);
+        if (!sender.authenticator().tryAdmitRequests(sender.tokenName(), count)) {
+            sendOverloaded(frameId);
+            return;
+        }
         List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelopes, isCommand, sender.role());
         if (invalidRequests.isEmpty()) {
             Response response = beginResponse(frameId, isCommand, count, envelopes.length);
-            context.handler().submit(new RequestBatch(isCommand, envelopes, count, sender.tokenName(), response));
+            context.handler()
+                    .submit(new RequestBatch(
+                            isCommand,
+                            isCommand ? envelopes : RetailReads.restrictReads(envelopes, sender.tokenName()),
+                            count,
+                            sender.tokenName(),
+                            response));
         } else if (RepeatedCommandLookup.isNeeded(invalidRequests)) {
             Response response = beginResponse(frameId, true, count, envelopes.length);
             context.handler()
-                    .submit(RepeatedCommandLookup.createBatch(envelopes, invalidRequests, response, refused -> {
-                        if (refused.isEmpty()) {
-                            context.handler()
-                                    .submit(new RequestBatch(true, envelopes, count, sender.tokenName(), response));
-                        } else {
-                            response.post(
-                                    FrameType.INVALID, new ByteWriter().writeList(refused, InvalidRequest::encode));
-                        }
-                    }));
+                    .submit(RepeatedCommandLookup.createBatch(
+                            envelopes, sender.tokenName(), invalidRequests, response, refused -> {
+                                if (refused.isEmpty()) {
+                                    context.handler()
+                                            .submit(new RequestBatch(
+                                                    true, envelopes, count, sender.tokenName(), response));
+                                } else {
+                                    response.post(
+                                            FrameType.INVALID,
+                                            new ByteWriter().writeList(refused, InvalidRequest::encode));
+                                }
+                            }));
         } else {
             // The client sends the others again, and they then get their lookup.
             sendInvalid(
@@ -271,8 +284,9 @@ final class ClientConnection extends FramedConnection {
         ByteReader reader = new ByteReader(payload);
         AdminRequest request = AdminRequest.decode(reader);
         reader.requireEnd();
-        if (request.action() != AdminRequest.Action.GET_STATUS && role != Role.ADMIN) {
-            sendInvalid(frameId, List.of(RequestValidator.createForbidden(0, role, Role.ADMIN)));
+        Role requiredRole = request.action() == AdminRequest.Action.GET_STATUS ? Role.READ : Role.ADMIN;
+        if (!role.includes(requiredRole)) {
+            sendInvalid(frameId, List.of(RequestValidator.createForbidden(0, role, requiredRole)));
         } else if (request.action() == AdminRequest.Action.TRANSFER_LEADERSHIP
                 && request.argument() > context.listMembers().size()) {
             String message = "replicaId=%d is outside 0..%d"
@@ -287,10 +301,7 @@ final class ClientConnection extends FramedConnection {
                             "memberId=%d is not that of a reader".formatted(request.argument()))));
         } else if (adminRequestCount > 0 && !supervisor.hasCapacityForAdminRequest()) {
             // A connection's first request is always admitted, so that a burst of others cannot keep an operator out.
-            writeFrame(
-                    FrameType.REFUSED,
-                    frameId,
-                    new ByteWriter(1).writeEnum(Refusal.OVERLOADED).finish());
+            sendOverloaded(frameId);
         } else {
             addAdminRequests(1);
             context.handler().administer(request, beginResponse(frameId, false, 1, payload.length)::onStatus);
@@ -316,6 +327,13 @@ final class ClientConnection extends FramedConnection {
             announcedLoad = supervisor.getLoad();
             writeFrame(FrameType.LOAD, 0, announcedLoad.encode());
         }
+    }
+
+    private void sendOverloaded(int frameId) {
+        writeFrame(
+                FrameType.REFUSED,
+                frameId,
+                new ByteWriter(1).writeEnum(Refusal.OVERLOADED).finish());
     }
 
     private void sendInvalid(int frameId, List<InvalidRequest> requests) {

@@ -43,6 +43,7 @@ final class RepeatedCommandLookup implements RequestBatch.Callback {
      */
     static RequestBatch createBatch(
             byte[] envelopes,
+            String tokenName,
             List<InvalidRequest> refusedRequests,
             RequestBatch.Callback frameCallback,
             Consumer<List<InvalidRequest>> listener) {
@@ -60,6 +61,7 @@ final class RepeatedCommandLookup implements RequestBatch.Callback {
                 true,
                 lookups.finish(),
                 refusedRequests.size(),
+                tokenName,
                 new RepeatedCommandLookup(refusedRequests, frameCallback, listener));
     }
 

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps out of the log whatever could not execute, is not permitted or finds no memory. One instance per thread. */
 public final class RequestValidator {
+    public static final String RETAIL_VERSION_MESSAGE = "role=RETAIL needs `cinnabar upgrade finalize`";
+
     private static final int MAX_MESSAGE_LENGTH = 256;
 
     private final StateMachine stateMachine;
@@ -71,6 +73,11 @@ public final class RequestValidator {
         return handler.isDiskFull() && stateMachine.canGrowState(envelope, 0);
     }
 
+    /** Returns whether the log records callers, without which a retailer would act as any seller. */
+    public boolean servesRetailers() {
+        return handler.getClusterVersion() >= FormatVersion.V7;
+    }
+
     /** Returns whether a valid read may return details. */
     public boolean readsDetails(byte[] envelope) {
         return stateMachine.readsDetails(envelope, 0);
@@ -100,7 +107,7 @@ public final class RequestValidator {
             }
             if (!isCommand && EventRead.isEventRead(envelopes, offset)) {
                 EventRead.decodeEnvelope(envelopes, offset);
-                return null;
+                return role.includes(Role.READ) ? null : createForbidden(index, role, Role.READ);
             }
             stateMachine.validate(envelopes, offset, isCommand);
             requireClusterVersion(envelopes, offset, isCommand);
@@ -110,6 +117,15 @@ public final class RequestValidator {
             return new InvalidRequest(
                     index, Refusal.MALFORMED, message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
         }
+        if (role == Role.RETAIL && !servesRetailers()) {
+            return new InvalidRequest(index, Refusal.FORBIDDEN, RETAIL_VERSION_MESSAGE);
+        }
+        if (!isCommand && role == Role.RETAIL) {
+            return RetailReads.isAllowed(envelopes, offset)
+                    ? null
+                    : createForbidden(
+                            index, role, stateMachine.readsDetails(envelopes, offset) ? Role.DETAILS : Role.READ);
+        }
         if (!isCommand) {
             return role.includes(Role.DETAILS) || !stateMachine.readsDetails(envelopes, offset)
                     ? null
@@ -117,7 +133,7 @@ public final class RequestValidator {
         }
         if (role != Role.ADMIN) {
             Role requiredRole = stateMachine.isAdministrative(envelopes, offset) ? Role.ADMIN : Role.SELL;
-            if (!role.includes(requiredRole)) {
+            if (!(role == Role.RETAIL ? Role.SELL : role).includes(requiredRole)) {
                 return createForbidden(index, role, requiredRole);
             }
         }

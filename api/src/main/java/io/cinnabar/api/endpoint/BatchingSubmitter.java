@@ -2,11 +2,13 @@ package io.cinnabar.api.endpoint;
 
 import io.cinnabar.api.connection.RequestValidator;
 import io.cinnabar.api.connection.ResultQueue;
+import io.cinnabar.api.connection.RetailReads;
 import io.cinnabar.api.http.ProblemException;
 import io.cinnabar.api.http.ProblemType;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
@@ -99,8 +101,12 @@ final class BatchingSubmitter {
 
     /** The future fails with {@link ProblemException}. The caller has checked the role against the route. */
     <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId, String tokenName) {
+        if (CallerNames.isRetailer(tokenName) && !validator.servesRetailers()) {
+            return CompletableFuture.failedFuture(
+                    new ProblemException(ProblemType.FORBIDDEN, RequestValidator.RETAIL_VERSION_MESSAGE));
+        }
         if (!operation.isCommand()) {
-            return submitAttempt(operation, NO_REQUEST_ID, 0, "");
+            return submitAttempt(operation, NO_REQUEST_ID, 0, tokenName);
         }
         long deadline = handler.getLogTime() + DEADLINE_MILLIS;
         // A replica that returns from a pause or a partition learns the log time only while the first attempt runs.
@@ -148,7 +154,8 @@ final class BatchingSubmitter {
 
     private <R> void enqueue(Call<R> call, UUID requestId, long deadline) {
         boolean isCommand = call.operation().isCommand();
-        byte[] envelope = encodeEnvelope(call.operation(), requestId, deadline);
+        byte[] encoded = encodeEnvelope(call.operation(), requestId, deadline);
+        byte[] envelope = isCommand ? encoded : RetailReads.restrictReads(encoded, call.tokenName());
         List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelope, isCommand, Role.ADMIN);
         boolean isMemoryFull =
                 !invalidRequests.isEmpty() && invalidRequests.getFirst().refusal() == Refusal.MEMORY_FULL;

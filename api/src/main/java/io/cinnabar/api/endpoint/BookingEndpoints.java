@@ -200,10 +200,7 @@ final class BookingEndpoints {
                                         ? Command.ANY_VERSION
                                         : requireVersion(body.expectedVersion()))),
                 Route.createRead(
-                        "GET",
-                        BOOKING_PATH,
-                        Role.DETAILS,
-                        request -> toResponse(readInventory.getBooking(parseReference(request)))),
+                        "GET", BOOKING_PATH, Role.DETAILS, request -> getBooking(request, parseReference(request))),
                 Route.createRead(
                         "GET",
                         DepartureEndpoints.DEPARTURE_PATH + "/bookings/{id}",
@@ -318,8 +315,12 @@ final class BookingEndpoints {
 
     private CompletableFuture<Response> getBookingById(Request request) {
         BookingId id = BookingId.parse(request.pathParameters().getLast());
+        return getBooking(request, new BookingReference(id, DepartureEndpoints.parseDeparture(request)));
+    }
+
+    private CompletableFuture<Response> getBooking(Request request, BookingReference reference) {
         return toResponse(
-                readInventory.getBooking(new BookingReference(id, DepartureEndpoints.parseDeparture(request))));
+                readInventory.withTokenName(request.caller().tokenName()).getBooking(reference));
     }
 
     /**

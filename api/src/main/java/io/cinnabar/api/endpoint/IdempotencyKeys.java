@@ -9,6 +9,7 @@ import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.transport.security.TokenFormat;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -80,6 +81,11 @@ final class IdempotencyKeys {
         NamedInventory inventory = (items.isEmpty() ? baseInventory : baseInventory.withEnclosingList(items))
                 .withTokenName(request.caller().tokenName());
         String token = request.caller().token();
+        if (request.caller().role() == Role.RETAIL) {
+            // Every key of a retailer has its scope, and no earlier release has stored one.
+            UUID scopedId = computeRequestId(key, TokenFormat.getTokenOwner(token), key.getCanonicalSpelling());
+            return runExclusively(scopedId, () -> command.run(inventory, scopedId));
+        }
         if (hasFormerTokens && token.isEmpty() && !key.isRandomUuid()) {
             throw new IllegalArgumentException(
                     "this cluster was restored with --no-tls, so an %s that is not a random UUID must name its application: send 'Authorization: Bearer' with the former token, or with 'v2.NAME.'"

@@ -24,6 +24,26 @@ import java.util.stream.Stream;
 final class AccessPolicy {
     private static final String BEARER_PREFIX = "Bearer ";
 
+    /** It lists what is allowed, so that a new route is not. A route on bookings must submit under the token's name. */
+    private static final Set<String> RETAIL_OPERATIONS = Set.of(
+            "GET /v1/trips",
+            "GET /v1/stations",
+            "POST /v1/availability",
+            "GET /v1/departures/{train}/{date}",
+            "GET /v1/departures/{train}/{date}/availability",
+            "GET /v1/departures/{train}/{date}/seats",
+            "GET /v1/departures/{train}/{date}/bookings/{id}",
+            "POST /v1/holds",
+            "POST /v1/bookings",
+            "GET /v1/bookings/{reference}",
+            "POST /v1/bookings/{reference}/purchase",
+            "POST /v1/bookings/{reference}/extend",
+            "POST /v1/bookings/{reference}/release",
+            "POST /v1/bookings/{reference}/cancel",
+            "POST /v1/bookings/{reference}/exchange",
+            "POST /v1/bookings/{reference}/amend",
+            "POST /v1/bookings/{reference}/exchange-for-hold");
+
     private final ServerSecurity security;
     private final Set<String> loopbackHosts;
 
@@ -42,12 +62,21 @@ final class AccessPolicy {
         Caller caller = Caller.ANONYMOUS;
         if (route.role() != null) {
             caller = authenticate(token);
-            caller.requireRole(route.role());
+            if (caller.role() != Role.RETAIL || !RETAIL_OPERATIONS.contains(route.method() + " " + route.path())) {
+                caller.requireRole(route.role());
+            }
         }
         if (Route.hasBody(route.method())) {
             checkContentType(headers);
         }
         return caller;
+    }
+
+    /** Counts a request of {@code caller}, or throws {@link ProblemException} if it is above its rate. */
+    void admitRequest(Caller caller) {
+        if (caller.role() == Role.RETAIL && !security.getAuthenticator().tryAdmitRequests(caller.tokenName(), 1)) {
+            throw new ProblemException(ProblemType.RATE_LIMITED);
+        }
     }
 
     private void checkOrigin(HttpHeaders headers) {

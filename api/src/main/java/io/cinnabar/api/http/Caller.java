@@ -6,7 +6,7 @@ import io.cinnabar.protocol.wire.Role;
  * The sender of a request. Its string form omits the token.
  *
  * @param token empty on a cluster that never had tokens, and on a route that needs none
- * @param tokenName empty unless tokens are checked
+ * @param tokenName as in {@link io.cinnabar.protocol.CallerNames}; empty unless tokens are checked
  */
 public record Caller(String token, String tokenName, Role role) {
     static final Caller ANONYMOUS = new Caller("", "", Role.READ);

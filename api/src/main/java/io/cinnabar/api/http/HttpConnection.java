@@ -167,6 +167,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Router.Match match = server.router().findRoute(head.method().name(), head.uri());
         current.match = match;
         current.recentCaller = server.accessPolicy().authorize(match.route(), head.headers());
+        server.accessPolicy().admitRequest(current.recentCaller);
         match.route().checkPreconditionFields(head.headers());
         body.begin(HttpUtil.getContentLength(head, 0L), match.route().maxBodyBytes());
         if (HttpUtil.is100ContinueExpected(head)) {

@@ -51,6 +51,7 @@ public final class ProblemException extends RuntimeException {
                         ProblemType.RECOVERING,
                         ProblemType.NO_LEADER,
                         ProblemType.OVERLOADED,
+                        ProblemType.RATE_LIMITED,
                         ProblemType.DRAINING,
                         ProblemType.DISK_FULL,
                         ProblemType.DEADLINE_EXCEEDED)

@@ -19,6 +19,7 @@ public enum ProblemType {
     UNSUPPORTED_MEDIA_TYPE(415, "the Content-Type must be application/json"),
     IDEMPOTENCY_KEY_REUSED(422, "the Idempotency-Key belongs to a different request"),
     KEY_EXPIRED(422, "the timed key or id has expired, or expires over 48 hours from now"),
+    RATE_LIMITED(429, "the token has exceeded its request rate"),
     HEADER_TOO_LARGE(431, "the request line or the header exceeds its limit"),
     INTERNAL_ERROR(500, "the replica failed to process the request"),
     RECOVERING(503, "the replica is catching up"),
@@ -90,6 +91,6 @@ public enum ProblemType {
     }
 
     boolean isRetryable() {
-        return status == 503 || this == REQUEST_IN_PROGRESS;
+        return status == 503 || this == RATE_LIMITED || this == REQUEST_IN_PROGRESS;
     }
 }

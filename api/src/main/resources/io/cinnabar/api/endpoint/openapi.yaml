@@ -8,6 +8,7 @@ info:
     A command's result is kept under its `Idempotency-Key` for up to 30 days, so a retry on any replica returns it.
     Every error is an RFC 9457 problem whose `outcome` says whether the request may have been applied.
     The names under `security` are the lowest role that an operation needs. A cluster without TLS has no tokens.
+    The role `retail` stands apart: it has only the operations that list it, and only on its own bookings.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: /
@@ -17,7 +18,7 @@ paths:
     post:
       operationId: holdSeats
       summary: Hold the seats of all lines, or of none
-      security: [{token: [sell]}]
+      security: [{token: [sell]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/Key'}
       requestBody:
@@ -30,7 +31,7 @@ paths:
     post:
       operationId: buySeats
       summary: Buy seats in one step
-      security: [{token: [sell]}]
+      security: [{token: [sell]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/Key'}
       requestBody:
@@ -45,7 +46,7 @@ paths:
     get:
       operationId: getBooking
       summary: Read a booking with its details
-      security: [{token: [details]}]
+      security: [{token: [details]}, {token: [retail]}]
       responses:
         '200': {$ref: '#/components/responses/Booking'}
         default: {$ref: '#/components/responses/Problem'}
@@ -55,7 +56,7 @@ paths:
     post:
       operationId: purchaseHold
       summary: Purchase a hold
-      security: [{token: [sell]}]
+      security: [{token: [sell]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/Key'}
       requestBody:
@@ -71,7 +72,7 @@ paths:
       operationId: extendHold
       summary: Extend a hold
       description: The hold expires `hold_millis` from now, unless it already expires later.
-      security: [{token: [sell]}]
+      security: [{token: [sell]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/Key'}
       requestBody:
@@ -86,7 +87,7 @@ paths:
     post:
       operationId: releaseHold
       summary: Release a hold
-      security: [{token: [sell]}]
+      security: [{token: [sell]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/Key'}
       requestBody:
@@ -101,7 +102,7 @@ paths:
     post:
       operationId: cancelBooking
       summary: Cancel a purchased booking, or some of its lines or seats
-      security: [{token: [sell]}]
+      security: [{token: [sell]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/Key'}
       requestBody:
@@ -116,7 +117,7 @@ paths:
     post:
       operationId: exchangeLines
       summary: Replace lines of a purchased booking atomically
-      security: [{token: [sell]}]
+      security: [{token: [sell]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/Key'}
       requestBody:
@@ -132,7 +133,7 @@ paths:
       operationId: amendBooking
       summary: Remove and add lines of a hold or a purchased booking atomically
       description: A hold keeps its expiry time. The new lines have the defaults of a sale.
-      security: [{token: [sell]}]
+      security: [{token: [sell]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/Key'}
       requestBody:
@@ -148,7 +149,7 @@ paths:
       operationId: exchangeForHold
       summary: Replace lines of a purchased booking by those of a hold atomically
       description: The hold ends. Its lines take the lowest unused line numbers, in their order, and are not in the receipt.
-      security: [{token: [sell]}]
+      security: [{token: [sell]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/Key'}
       requestBody:
@@ -177,7 +178,7 @@ paths:
     post:
       operationId: searchAvailability
       summary: Count the free seats of several ranges at one log position
-      security: [{token: [read]}]
+      security: [{token: [read]}, {token: [retail]}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/AvailabilityRequest'}}}
@@ -191,7 +192,7 @@ paths:
       operationId: searchTrips
       summary: Find the direct trains between two stations, by scheduled boarding time
       description: Cancelled and closed trains are listed, and withdrawn ones are not. The availability of a page is from one log position.
-      security: [{token: [read]}]
+      security: [{token: [read]}, {token: [retail]}]
       parameters:
         - {name: from, in: query, required: true, schema: {type: string}, description: A station's code or name.}
         - {name: to, in: query, required: true, schema: {type: string}, description: A station's code or name.}
@@ -208,7 +209,7 @@ paths:
     get:
       operationId: listStations
       summary: List the stations of all departures, by code
-      security: [{token: [read]}]
+      security: [{token: [read]}, {token: [retail]}]
       responses:
         '200':
           description: All stations.
@@ -295,7 +296,7 @@ paths:
     get:
       operationId: getDeparture
       summary: Read a departure's stops and coaches
-      security: [{token: [read]}]
+      security: [{token: [read]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/IfMatch'}
         - {$ref: '#/components/parameters/IfNoneMatch'}
@@ -345,7 +346,7 @@ paths:
     get:
       operationId: getAvailability
       summary: Count the free seats of one range
-      security: [{token: [read]}]
+      security: [{token: [read]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/From'}
         - {$ref: '#/components/parameters/To'}
@@ -361,7 +362,7 @@ paths:
     get:
       operationId: getSeatMap
       summary: Read the state of every seat over a range
-      security: [{token: [read]}]
+      security: [{token: [read]}, {token: [retail]}]
       parameters:
         - {$ref: '#/components/parameters/From'}
         - {$ref: '#/components/parameters/To'}
@@ -396,7 +397,7 @@ paths:
     get:
       operationId: getBookingById
       summary: Read a booking by its id and one of its departures
-      security: [{token: [details]}]
+      security: [{token: [details]}, {token: [retail]}]
       responses:
         '200': {$ref: '#/components/responses/Booking'}
         default: {$ref: '#/components/responses/Problem'}
@@ -1582,6 +1583,8 @@ components:
           description: "409: the class has too few free seats"
         - const: urn:cinnabar:problem:no-matching-seats
           description: "409: too few free seats have the required properties, or are in a compartment of the requested kind"
+        - const: urn:cinnabar:problem:hold-limit-exceeded
+          description: "409: the retailer would hold more seats of the departure than its token allows"
         - const: urn:cinnabar:problem:duplicate-booking
           description: "409: a departure already has a booking with this id"
         - const: urn:cinnabar:problem:stale-reference
@@ -1660,6 +1663,8 @@ components:
           description: "409: a quota to remove has sold or held tickets; set its limit to 0 instead"
         - const: urn:cinnabar:problem:too-many-quotas
           description: "422: the departure would have more than 64 quotas"
+        - const: urn:cinnabar:problem:rate-limited
+          description: "429: the token has exceeded its request rate"
         - const: urn:cinnabar:problem:header-too-large
           description: "431: the request line or the header exceeds its limit"
         - const: urn:cinnabar:problem:internal-error

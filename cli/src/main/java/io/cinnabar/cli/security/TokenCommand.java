@@ -1,5 +1,7 @@
 package io.cinnabar.cli.security;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.cinnabar.cli.support.DurationConverter;
 import io.cinnabar.cli.support.Table;
 import io.cinnabar.cluster.ClusterConfiguration;
@@ -8,13 +10,16 @@ import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.server.security.RevocationChecker;
+import io.cinnabar.transport.security.RetailLimits;
 import io.cinnabar.transport.security.TokenEntry;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -24,6 +29,7 @@ import picocli.CommandLine.Parameters;
         description = "Issues, rotates, revokes and lists clients' tokens.",
         subcommands = {
             TokenCommand.Issue.class,
+            TokenCommand.Limit.class,
             TokenCommand.Rotate.class,
             TokenCommand.Revoke.class,
             TokenCommand.ListAll.class
@@ -37,9 +43,59 @@ public final class TokenCommand {
         @Option(names = "--role", required = true, description = "One of ${COMPLETION-CANDIDATES}.")
         Role role;
 
+        @Mixin
+        LimitOptions limitOptions;
+
         @Override
         void run(CredentialIssuer issuer, PrintWriter out) throws IOException {
-            out.printf("Wrote %s, the only copy of the token. %s%n", issuer.issueToken(name, role), COPY_REMINDER);
+            RetailLimits limits =
+                    role == Role.RETAIL || limitOptions.isPresent() ? limitOptions.applyTo(RetailLimits.DEFAULT) : null;
+            out.printf(
+                    "Wrote %s, the only copy of the token. %s%n", issuer.issueToken(name, role, limits), COPY_REMINDER);
+        }
+    }
+
+    @Command(name = "limit", description = "Changes the limits of a retailer's token.")
+    static final class Limit extends CredentialCommand {
+        @Parameters(index = "1", paramLabel = "NAME", description = "The token's name.")
+        String name;
+
+        @Mixin
+        LimitOptions limitOptions;
+
+        @Override
+        void run(CredentialIssuer issuer, PrintWriter out) throws IOException {
+            if (!limitOptions.isPresent()) {
+                throw new IllegalArgumentException("give --rate or --held-seats");
+            }
+            issuer.updateLimits(name, limitOptions::applyTo);
+            out.printf("Changed the limits of %s. %s%n", name, COPY_REMINDER);
+        }
+    }
+
+    static final class LimitOptions {
+        @Option(
+                names = "--rate",
+                paramLabel = "N",
+                description = "A retailer's requests a second, on each replica. Initially 100.")
+        @Nullable
+        Integer requestsPerSecond;
+
+        @Option(
+                names = "--held-seats",
+                paramLabel = "N",
+                description = "The most seats that a retailer holds on each departure. Initially 32.")
+        @Nullable
+        Integer heldSeats;
+
+        boolean isPresent() {
+            return requestsPerSecond != null || heldSeats != null;
+        }
+
+        RetailLimits applyTo(RetailLimits limits) {
+            return new RetailLimits(
+                    requireNonNullElse(requestsPerSecond, limits.requestsPerSecond()),
+                    requireNonNullElse(heldSeats, limits.heldSeats()));
         }
     }
 
@@ -112,7 +168,16 @@ public final class TokenCommand {
         @Override
         void run(CredentialIssuer issuer, PrintWriter out) throws IOException {
             Table table = new Table("NAME", "ROLE");
-            issuer.listTokens().forEach(token -> table.addRow(token.name(), Table.formatConstant(token.role())));
+            for (TokenEntry token : issuer.listTokens()) {
+                RetailLimits limits = token.limits();
+                table.addRow(
+                        token.name(),
+                        Table.formatConstant(token.role())
+                                + (limits == null
+                                        ? ""
+                                        : " (%d requests/s, %d held seats)"
+                                                .formatted(limits.requestsPerSecond(), limits.heldSeats())));
+            }
             table.print(out);
         }
     }

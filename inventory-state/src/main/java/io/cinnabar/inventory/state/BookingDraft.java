@@ -5,6 +5,7 @@ import io.cinnabar.engine.event.CallerRuns;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.NameTable;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Varints;
 import io.cinnabar.protocol.inventory.BookingId;
@@ -194,13 +195,14 @@ public final class BookingDraft {
     }
 
     /** Sets the name of the token that creates the booking. */
-    void setSeller(byte[] name) {
-        sellerLength = name.length;
-        System.arraycopy(name, 0, sellerName, 0, sellerLength);
+    void setSeller(byte[] caller) {
+        int offset = CallerNames.getNameOffset(caller);
+        sellerLength = caller.length - offset;
+        System.arraycopy(caller, offset, sellerName, 0, sellerLength);
     }
 
-    boolean hasSeller(byte[] name) {
-        return Arrays.equals(sellerName, 0, sellerLength, name, 0, name.length);
+    public boolean hasSeller(byte[] caller) {
+        return Arrays.equals(sellerName, 0, sellerLength, caller, CallerNames.getNameOffset(caller), caller.length);
     }
 
     void loadSeller(Image image, int nameNumber) {

@@ -219,6 +219,17 @@ public final class BookingTable {
         index.drop(departure.getSegment());
     }
 
+    /** Counts the tickets in the holds of {@code caller}, but for {@code excluded}. It requires that no hold has expired. */
+    public int countHeldSeats(byte[] caller, BookingDraft excluded) {
+        int[] count = {0};
+        forEachHold(Long.MAX_VALUE, hold -> {
+            if (hold.hasSeller(caller) && (hold.idHigh != excluded.idHigh || hold.idLow != excluded.idLow)) {
+                count[0] += hold.countSeats(departure.keyIndex);
+            }
+        });
+        return count[0];
+    }
+
     /** Passes the lines of the holds that have expired, but still occupy their seats. It writes no state. */
     void forEachExpiredLine(Consumer<Line> consumer) {
         forEachHold(departure.logTime, hold -> {

@@ -7,6 +7,7 @@ import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.inventory.model.ModelResultStore.Reply;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.Operation;
@@ -21,6 +22,7 @@ import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.TaggedDeparture;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -81,6 +83,7 @@ class ModelAgreementTests {
         private final OperationGenerator generator;
         private final List<Request> requests = new ArrayList<>();
         private long now = OperationGenerator.START_TIME;
+        private byte[] callerName = {};
 
         Comparison(int seed, SynchronousEngine engine) {
             this.seed = seed;
@@ -96,9 +99,20 @@ class ModelAgreementTests {
                 if (random.nextInt(seed % 2 == 0 ? 10 : 500) == 0) {
                     engine.sweepAll(now);
                 }
+                if (seed % 3 == 0) {
+                    chooseCaller();
+                }
                 compareCommand(step, createRequest());
                 compareQuery(step, generator.createQuery());
             }
+        }
+
+        private void chooseCaller() {
+            String name = "shop" + random.nextInt(2);
+            Integer maxHeldSeats = random.nextBoolean() ? null : Integer.valueOf(random.nextInt(12));
+            model.setCaller(name, maxHeldSeats);
+            callerName = (maxHeldSeats == null ? name : CallerNames.formatRetailer(name, maxHeldSeats))
+                    .getBytes(StandardCharsets.US_ASCII);
         }
 
         private Request createRequest() {
@@ -127,6 +141,8 @@ class ModelAgreementTests {
             UUID id = request.requestId();
             command.encode(envelope, id.getMostSignificantBits(), id.getLeastSignificantBits(), request.deadline());
             ByteWriter result = new ByteWriter();
+            // A retailer cannot send an operator's command.
+            engine.setCallerName(command.getOpcode().isAdministrative() ? new byte[0] : callerName);
             engine.executeCommand(envelope.finish(), 0, now, result);
             Reply expected = resultStore.executeCommand(
                     command, request.requestId(), request.deadline(), now, () -> model.executeCommand(command));

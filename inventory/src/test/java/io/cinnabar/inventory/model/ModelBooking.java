@@ -72,7 +72,7 @@ final class ModelBooking {
     }
 
     void purchase(byte[] newDetails, long now) {
-        sale = new Sale("", now - now % 1000);
+        sale = new Sale(sale.seller(), now - now % 1000);
         status = BookingStatus.PURCHASED;
         expiryTime = 0;
         details = newDetails;

@@ -35,6 +35,7 @@ import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.Sale;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatAssignment;
 import io.cinnabar.protocol.inventory.SeatMap;
@@ -70,6 +71,10 @@ final class ModelInventory {
     private byte[] feedRecords = new byte[0];
     private final Map<String, String> timeZones = new HashMap<>();
     private long now;
+    private String seller = "";
+
+    /** Null unless the caller is a retailer. */
+    private Integer maxHeldSeats;
 
     /** What each tag that the state machine has returned stands for. */
     private final Map<Long, List<?>> contentsByTag = new HashMap<>();
@@ -100,11 +105,19 @@ final class ModelInventory {
         return findListedDeparture(id).map(ModelInventory::getListedState);
     }
 
+    void setCaller(String name, Integer heldSeatLimit) {
+        seller = name;
+        maxHeldSeats = heldSeatLimit;
+    }
+
     ImportFence getFence() {
         return fence;
     }
 
     Result<?> executeCommand(Command<?> command) {
+        if (command.getOpcode().isAdministrative()) {
+            setCaller("", null);
+        }
         return toResult(() -> applyCommand(command));
     }
 
@@ -240,6 +253,11 @@ final class ModelInventory {
     Result<?> executeQuery(Query<?> query) {
         return toResult(() -> switch (query) {
             case Query.GetBooking get -> readBooking(get.reference());
+            case Query.GetSellerBooking get -> {
+                ModelBooking booking = findBooking(get.reference());
+                rejectIf(booking != null && !booking.sale.seller().equals(get.seller()), Cause.BOOKING_NOT_FOUND);
+                yield readBooking(get.reference());
+            }
             case Query.GetAvailability get ->
                 get.ranges().stream()
                         .map(range -> toResult(() -> readAvailability(range)))
@@ -273,6 +291,7 @@ final class ModelInventory {
 
     private Receipt createBooking(Command.BookingCommand command, Consumer<ModelBooking> initializer) {
         ModelBooking booking = new ModelBooking(command.getBookingId());
+        booking.sale = new Sale(seller, 0);
         initializer.accept(booking);
         checkDuplicates(booking, command.lines(), false);
         history.checkUnused(booking.id, collectDeclaredMasks(command).keySet(), now);
@@ -345,6 +364,7 @@ final class ModelInventory {
     private ModelBooking getBookingForUpdate(
             BookingReference reference, int expectedVersion, Map<Long, Integer> declaredMasks) {
         Set<Long> declaredKeys = declaredMasks.keySet();
+        rejectIf(isForeign(findBooking(reference)), Cause.BOOKING_NOT_FOUND);
         ModelBooking booking = getBooking(reference, declaredKeys);
         booking.computeCoachMasks()
                 .forEach((key, mask) ->
@@ -360,6 +380,7 @@ final class ModelInventory {
     private void exchangeForHold(
             ModelBooking booking, Command.ExchangeForHold exchange, Map<Long, Integer> declaredMasks) {
         Set<Integer> removedLines = selectLines(booking, exchange.lineNumbers());
+        rejectIf(isForeign(findBooking(exchange.hold())), Cause.HOLD_NOT_FOUND);
         if (findBooking(exchange.hold()) == null) {
             history.checkNotMoved(exchange.hold());
             rejectIf(true, Cause.HOLD_NOT_FOUND);
@@ -398,6 +419,23 @@ final class ModelInventory {
         return masks;
     }
 
+    private boolean isForeign(ModelBooking booking) {
+        return maxHeldSeats != null && booking != null && !booking.sale.seller().equals(seller);
+    }
+
+    /** {@code ownSeatCount} counts the seats that {@code booking} will have on {@code departure}. */
+    private void checkHoldLimit(ModelBooking booking, ModelDeparture departure, int ownSeatCount) {
+        if (maxHeldSeats != null && booking.status == BookingStatus.HELD) {
+            int otherSeatCount = departure.listLiveBookings(now).stream()
+                    .filter(other -> other != booking && other.status == BookingStatus.HELD && !isForeign(other))
+                    .flatMap(other -> other.lines.values().stream())
+                    .filter(line -> line.departure() == departure)
+                    .mapToInt(Line::countTickets)
+                    .sum();
+            rejectIf(ownSeatCount + otherSeatCount > maxHeldSeats, Cause.HOLD_LIMIT_EXCEEDED);
+        }
+    }
+
     private ModelBooking findBooking(BookingReference reference) {
         return reference.keys().stream()
                 .map(key -> departures.get(key.segmentKey()))
@@ -424,7 +462,7 @@ final class ModelInventory {
             ModelBooking other = findDeparture(line.departure())
                     .map(departure -> departure.bookings.get(booking.id))
                     .orElse(booking);
-            rejectIf(other != booking && !other.isLive(now) && !isUpdate, Cause.BOOKING_ENDED);
+            rejectIf(other != booking && (isForeign(other) || (!other.isLive(now) && !isUpdate)), Cause.BOOKING_ENDED);
             rejectIf(
                     other != booking,
                     Cause.DUPLICATE_BOOKING,
@@ -484,6 +522,7 @@ final class ModelInventory {
                                 .sum();
                 Line line =
                         departure.sellLine(request, 64 - otherSeatCount, command instanceof Command.Reaccommodate, now);
+                checkHoldLimit(booking, departure, otherSeatCount + line.countTickets());
                 int lineNumber = booking.addLine(line);
                 departure.bookings.put(booking.id, booking);
                 addedLines.add(line.toBookedLine(lineNumber, request.definitionHash()));

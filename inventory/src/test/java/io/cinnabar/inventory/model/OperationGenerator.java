@@ -191,6 +191,7 @@ final class OperationGenerator {
                 isChosen(30)
                         ? new Query.GetDeparture(chooseOne(departures))
                         : new Query.GetTaggedDeparture(chooseOne(departures));
+            case 4 -> new Query.GetSellerBooking(createReference(chooseBooking()), "shop" + random.nextInt(2));
             default -> new Query.GetBooking(createReference(chooseBooking()));
         };
     }

@@ -1,6 +1,7 @@
 package io.cinnabar.protocol.inventory;
 
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.Varints;
 import io.cinnabar.protocol.events.EventCursor;
@@ -22,7 +23,7 @@ final class EventDecoder {
             throw new MalformedMessageException(
                     "the event at cursor=%s has the unknown type=%d; upgrade the client".formatted(cursor, ordinal));
         }
-        String tokenName = header == ordinal ? callerName : "";
+        String tokenName = header == ordinal ? CallerNames.getTokenName(callerName) : "";
         if (TYPES[ordinal].isAboutBooking()) {
             return decodeBookingEvent(cursor, TYPES[ordinal], tokenName, reader);
         }

@@ -59,7 +59,8 @@ public enum Opcode {
     AMEND(44, Kind.SELL_COMMAND, 7, Trait.GROWS_STATE),
     EXCHANGE_FOR_HOLD(45, Kind.SELL_COMMAND, 7, Trait.GROWS_STATE),
     SET_QUOTAS(46, Kind.ADMIN_COMMAND, 7, Trait.GROWS_STATE, Trait.TAKES_PRECONDITION),
-    GET_QUOTAS(47, Kind.QUERY, 7);
+    GET_QUOTAS(47, Kind.QUERY, 7),
+    GET_SELLER_BOOKING(48, Kind.QUERY, 7);
 
     private enum Kind {
         SELL_COMMAND,

@@ -47,6 +47,33 @@ public sealed interface Query<T> extends Operation<Result<T>> {
         }
     }
 
+    /** Is {@link GetBooking}, but finds only a booking that {@code seller} created. A replica gives a retailer's reads this form. */
+    record GetSellerBooking(BookingReference reference, String seller) implements Query<Booking> {
+        public GetSellerBooking {
+            Limits.checkText("seller", seller, 1, Limits.MAX_NAME_BYTES);
+        }
+
+        @Override
+        public void encode(ByteWriter writer, long requestIdHigh, long requestIdLow, long deadline) {
+            int offset = writer.getLength();
+            new GetBooking(reference).encode(writer, requestIdHigh, requestIdLow, deadline);
+            convertEnvelope(writer, offset, seller);
+        }
+
+        @Override
+        public Result<Booking> decodeResult(ByteReader reader) {
+            return ResultCodec.readResult(reader, Booking::readWithSale);
+        }
+
+        /** Converts the valid {@link GetBooking} at {@code offset}, with which {@code writer} ends. */
+        public static void convertEnvelope(ByteWriter writer, int offset, String seller) {
+            writer.getArray()[Envelope.getReadBodyOffset(writer.getArray(), offset)] =
+                    (byte) Opcode.GET_SELLER_BOOKING.getCode();
+            DefinitionCodec.writeText(writer, seller);
+            Envelope.end(writer, offset);
+        }
+    }
+
     /** Counts free seats per class in each of {@code ranges}, at one log position. Each range has its own result. */
     record GetAvailability(List<LegRange> ranges) implements Query<List<Result<Availability>>> {
         public GetAvailability {

@@ -65,7 +65,8 @@ public record Rejection(
         QUOTA_IN_USE("a quota to remove has sold or held tickets; set its limit to 0 instead"),
         TOO_MANY_QUOTAS("the departure would have more than 64 quotas"),
         NO_MATCHING_SEATS(
-                "too few free seats have the required properties, or are in a compartment of the requested kind");
+                "too few free seats have the required properties, or are in a compartment of the requested kind"),
+        HOLD_LIMIT_EXCEEDED("the retailer would hold more seats of the departure than its token allows");
 
         private final String description;
 

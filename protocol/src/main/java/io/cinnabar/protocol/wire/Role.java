@@ -1,6 +1,6 @@
 package io.cinnabar.protocol.wire;
 
-/** What a token permits. Each role includes the ones before it. */
+/** What a token permits. Up to {@link #ADMIN}, each role includes the ones before it. */
 public enum Role {
     /** Replica status, and the reads that return no details of passengers. */
     READ,
@@ -9,9 +9,11 @@ public enum Role {
     /** Commands on bookings. */
     SELL,
     /** Commands on departures, and actions on replicas. */
-    ADMIN;
+    ADMIN,
+    /** A third party: the timetable, availability, and its own bookings. It includes no other role. */
+    RETAIL;
 
     public boolean includes(Role required) {
-        return compareTo(required) >= 0;
+        return this == RETAIL ? required == RETAIL : compareTo(required) >= 0;
     }
 }

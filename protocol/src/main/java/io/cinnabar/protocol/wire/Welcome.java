@@ -20,11 +20,12 @@ public record Welcome(
         List<String> members,
         String site,
         int lastReaderNumber) {
-    /** By wire code. Clients of 0.1.x reject any other code, so {@link Role#DETAILS} is announced as {@link Role#READ}. */
+    /** By wire code. Clients of 0.1.x reject any other code, so {@link Role#DETAILS} is announced as {@link Role#READ}, and a retailer as a seller. */
     private static final Role[] ANNOUNCED_ROLES = {Role.READ, Role.SELL, Role.ADMIN};
 
     public Welcome {
         role = role == Role.DETAILS ? Role.READ : role;
+        role = role == Role.RETAIL ? Role.SELL : role;
         members = List.copyOf(members);
     }
 

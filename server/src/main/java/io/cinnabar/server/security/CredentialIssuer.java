@@ -13,6 +13,7 @@ import io.cinnabar.transport.security.Credential;
 import io.cinnabar.transport.security.FormerTokensMarker;
 import io.cinnabar.transport.security.PrivateFiles;
 import io.cinnabar.transport.security.ReplicaSubject;
+import io.cinnabar.transport.security.RetailLimits;
 import io.cinnabar.transport.security.SecurityFiles;
 import io.cinnabar.transport.security.ServerSecurity;
 import io.cinnabar.transport.security.TokenEntry;
@@ -25,11 +26,15 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and changes the credentials in a cluster directory. A running replica follows its own security directory;
@@ -157,7 +162,7 @@ public final class CredentialIssuer {
         createAuthority(/* mayFollowPlainCluster= */ true);
     }
 
-    /** Generates the CA, a certificate for each replica, and a token for each role, named after it. */
+    /** Generates the CA, a certificate for each replica, and a token for each role but retail, named after it. */
     private void createAuthority(boolean mayFollowPlainCluster) throws IOException {
         Path authorityFile = authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL);
         if (Files.exists(authorityFile)) {
@@ -182,7 +187,7 @@ public final class CredentialIssuer {
         for (int readerId : ReaderDirectories.listReaders(clusterDirectory).keySet()) {
             issueCertificate(readerId);
         }
-        for (Role role : Role.values()) {
+        for (Role role : EnumSet.range(Role.READ, Role.ADMIN)) {
             issueToken(role.name().toLowerCase(Locale.ROOT), role);
         }
     }
@@ -230,9 +235,31 @@ public final class CredentialIssuer {
 
     /** Adds a token and returns its client properties file, which is the only place that holds the token itself. */
     public Path issueToken(String name, Role role) throws IOException {
+        return issueToken(name, role, role == Role.RETAIL ? RetailLimits.DEFAULT : null);
+    }
+
+    /** Only a retailer has {@code limits}. */
+    public Path issueToken(String name, Role role, @Nullable RetailLimits limits) throws IOException {
         List<TokenEntry> entries = new ArrayList<>(listTokens());
         requireUnusedName(entries, name);
-        return addToken(entries, name, role);
+        return addToken(entries, name, role, limits);
+    }
+
+    /** Changes the limits of a retailer's token, and of the one that it has replaced. */
+    public void updateLimits(String name, UnaryOperator<RetailLimits> change) throws IOException {
+        List<TokenEntry> entries = new ArrayList<>(listTokens());
+        RetailLimits limits = change.apply(entries.stream()
+                .filter(entry -> entry.name().equals(name))
+                .map(TokenEntry::limits)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("no token with role=retail has name='%s'".formatted(name))));
+        entries.replaceAll(entry -> entry.role() == Role.RETAIL
+                        && List.of(name, getPreviousName(name)).contains(entry.name())
+                ? new TokenEntry(entry.name(), entry.role(), entry.hash(), limits)
+                : entry);
+        writeTokens(entries);
     }
 
     /** Issues a new token with the name and role of an existing one, which stays valid as {@link #getPreviousName}. */
@@ -243,8 +270,10 @@ public final class CredentialIssuer {
                 .filter(entry -> entry.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("no token has name='%s'".formatted(name)));
-        entries.set(entries.indexOf(previous), new TokenEntry(getPreviousName(name), previous.role(), previous.hash()));
-        return addToken(entries, name, previous.role());
+        entries.set(
+                entries.indexOf(previous),
+                new TokenEntry(getPreviousName(name), previous.role(), previous.hash(), previous.limits()));
+        return addToken(entries, name, previous.role(), previous.limits());
     }
 
     public static String getPreviousName(String name) {
@@ -261,7 +290,8 @@ public final class CredentialIssuer {
         }
     }
 
-    private Path addToken(List<TokenEntry> entries, String name, Role role) throws IOException {
+    private Path addToken(List<TokenEntry> entries, String name, Role role, @Nullable RetailLimits limits)
+            throws IOException {
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
         String token = TokenFormat.TOKEN_PREFIX + name + "."
@@ -269,7 +299,7 @@ public final class CredentialIssuer {
                 + (Files.exists(authorityDirectory.resolve(PLAIN_CLUSTER_MARKER))
                         ? TokenFormat.PLAIN_CLUSTER_SUFFIX
                         : "");
-        entries.add(new TokenEntry(name, role, TokenEntry.hashToken(token)));
+        entries.add(new TokenEntry(name, role, TokenEntry.hashToken(token), limits));
         Path file = writeClientProperties(name, token);
         writeTokens(entries);
         return file;

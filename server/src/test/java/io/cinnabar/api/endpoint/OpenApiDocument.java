@@ -48,6 +48,20 @@ public final class OpenApiDocument {
         return operations;
     }
 
+    /** Returns "METHOD path" for each operation that lists the role retail. */
+    static List<String> listRetailOperations() {
+        return listOperations().stream()
+                .map(operation -> operation.split(" ", -1))
+                .filter(fields -> ROOT.get("paths")
+                        .get(fields[1])
+                        .get(fields[0].toLowerCase(Locale.ROOT))
+                        .at("/security/1/token/0")
+                        .asString("")
+                        .equals("retail"))
+                .map(fields -> fields[0] + " " + fields[1])
+                .toList();
+    }
+
     /** Validates the response, and the request's body if it was accepted. Returns the operation's "METHOD path". */
     static String validateExchange(String requestBody, HttpResponse<String> response) {
         String path = ROOT.get("paths").propertyNames().stream()

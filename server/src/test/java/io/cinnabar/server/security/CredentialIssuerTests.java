@@ -92,7 +92,9 @@ final class CredentialIssuerTests {
         assertThatThrownBy(() -> issuer.issueToken("sell", Role.ADMIN)).hasMessageContaining("already exists");
         assertThatThrownBy(() -> issuer.issueToken("../outside", Role.READ)).hasMessageContaining("name='../outside'");
         assertThatThrownBy(() -> issuer.revokeToken("absent")).hasMessageContaining("name='absent'");
-        assertThat(issuer.listTokens()).extracting(TokenEntry::role).containsExactly(Role.values());
+        assertThat(issuer.listTokens())
+                .extracting(TokenEntry::role)
+                .containsExactly(Role.READ, Role.DETAILS, Role.SELL, Role.ADMIN);
     }
 
     private boolean isTlsEnabled(int directoryId, ClusterConfiguration configuration, int replicaId)

@@ -1,9 +1,11 @@
 package io.cinnabar.transport.security;
 
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.wire.Role;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Maps tokens to roles. Immutable: a reload makes a new one. */
@@ -12,9 +14,16 @@ public interface Authenticator {
     @Nullable
     Role findRole(String token);
 
-    /** Returns the name that an accepted token was issued under, or an empty one if tokens are not checked. */
+    /**
+     * Returns the name that an accepted token was issued under, in the form of {@link CallerNames}, or an empty one if tokens are not checked.
+     */
     default String getTokenName(String token) {
         return "";
+    }
+
+    /** Counts requests of the token with this result of {@link #getTokenName}, unless it is above its rate. */
+    default boolean tryAdmitRequests(String tokenName, int requestCount) {
+        return true;
     }
 
     /** Returns whether a token with this {@link TokenEntry#hash} is accepted. */
@@ -24,6 +33,7 @@ public interface Authenticator {
     static Authenticator create(List<TokenEntry> entries) {
         Map<String, TokenEntry> entriesByHash = new HashMap<>();
         entries.forEach(entry -> entriesByHash.put(entry.hash(), entry));
+        Map<String, RequestRateLimiter> limiters = new ConcurrentHashMap<>();
         return new Authenticator() {
             @Override
             public @Nullable Role findRole(String token) {
@@ -39,10 +49,24 @@ public interface Authenticator {
                 }
                 // A rotation renames the entry to NAME.previous, but the token still has its name.
                 String owner = TokenFormat.getTokenOwner(token);
-                return owner.startsWith(TokenFormat.TOKEN_PREFIX)
+                String name = owner.startsWith(TokenFormat.TOKEN_PREFIX)
                                 && (TokenFormat.TOKEN_PREFIX + entry.name()).startsWith(owner + ".")
                         ? owner.substring(TokenFormat.TOKEN_PREFIX.length())
                         : entry.name();
+                RetailLimits limits = entry.limits();
+                if (limits == null) {
+                    return name;
+                }
+                String caller = CallerNames.formatRetailer(name, limits.heldSeats());
+                limiters.computeIfAbsent(
+                        caller, _ -> new RequestRateLimiter(limits.requestsPerSecond(), System.nanoTime()));
+                return caller;
+            }
+
+            @Override
+            public boolean tryAdmitRequests(String tokenName, int requestCount) {
+                RequestRateLimiter limiter = limiters.get(tokenName);
+                return limiter == null || limiter.tryAcquire(requestCount, System.nanoTime());
             }
 
             @Override

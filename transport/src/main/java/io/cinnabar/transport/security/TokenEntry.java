@@ -17,12 +17,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name identifies the token to operators
  * @param hash the token's SHA-256 in hexadecimal; a token is 256 random bits, so a slow or salted hash adds nothing
+ * @param limits present exactly for {@link Role#RETAIL}; they follow the hash in the file
  */
-public record TokenEntry(String name, Role role, String hash) {
+public record TokenEntry(
+        String name, Role role, String hash, @Nullable RetailLimits limits) {
+    /** Leaves room for a limit in the {@link CallerNames caller}. */
+    private static final int MAX_RETAILER_NAME_LENGTH = 56;
+
     private static final String FILE_HEADER = "cinnabar-tokens 1";
     private static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,63}";
     private static final String HASH_PATTERN = "[0-9a-f]{64}";
-    private static final Pattern LINE = Pattern.compile("(" + NAME_PATTERN + ")\\s+(\\w+)\\s+(" + HASH_PATTERN + ")");
+    private static final Pattern LINE = Pattern.compile(
+            "(" + NAME_PATTERN + ")\\s+(\\w+)\\s+(" + HASH_PATTERN + ")(?:\\s+([0-9]{1,6})\\s+([0-9]{1,6}))?");
 
     public TokenEntry {
         if (!name.matches(NAME_PATTERN)) {
@@ -33,6 +39,18 @@ public record TokenEntry(String name, Role role, String hash) {
             throw new IllegalArgumentException(
                     "expected 64 hexadecimal digits as the hash of name='%s'".formatted(name));
         }
+        if ((role == Role.RETAIL) != (limits != null)) {
+            throw new IllegalArgumentException(
+                    "exactly a token with role=retail has limits, but name='%s' has role=%s".formatted(name, role));
+        }
+        if (limits != null && name.length() > MAX_RETAILER_NAME_LENGTH) {
+            throw new IllegalArgumentException(
+                    "a retailer's name='%s' has more than %d characters".formatted(name, MAX_RETAILER_NAME_LENGTH));
+        }
+    }
+
+    public TokenEntry(String name, Role role, String hash) {
+        this(name, role, hash, null);
     }
 
     public static String hashToken(String token) {
@@ -61,7 +79,13 @@ public record TokenEntry(String name, Role role, String hash) {
                 throw new IllegalArgumentException(
                         "expected 'NAME ROLE HASH' as line %d of the tokens file".formatted(index + 1));
             }
-            entries.add(new TokenEntry(fields.group(1), role, fields.group(3)));
+            entries.add(new TokenEntry(
+                    fields.group(1),
+                    role,
+                    fields.group(3),
+                    fields.group(4) == null
+                            ? null
+                            : new RetailLimits(Integer.parseInt(fields.group(4)), Integer.parseInt(fields.group(5)))));
         }
         return entries;
     }
@@ -69,7 +93,14 @@ public record TokenEntry(String name, Role role, String hash) {
     public static String formatFile(List<TokenEntry> entries) {
         StringBuilder content = new StringBuilder(FILE_HEADER).append('\n');
         for (TokenEntry entry : entries) {
-            content.append("%s %s %s\n".formatted(entry.name, entry.role.name().toLowerCase(Locale.ROOT), entry.hash));
+            content.append("%s %s %s".formatted(entry.name, entry.role.name().toLowerCase(Locale.ROOT), entry.hash));
+            if (entry.limits != null) {
+                content.append(' ')
+                        .append(entry.limits.requestsPerSecond())
+                        .append(' ')
+                        .append(entry.limits.heldSeats());
+            }
+            content.append('\n');
         }
         return content.toString();
     }

@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation.check;
 
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
@@ -25,9 +26,14 @@ final class BookingLedger {
         final List<BookingReference> references = new ArrayList<>();
         final Set<DepartureId> departures = new HashSet<>();
         BookingStatus status = BookingStatus.HELD;
+        String seller = "";
         int version;
         long expiryTime;
         byte[] details = new byte[0];
+
+        boolean isHiddenFrom(String caller) {
+            return CallerNames.isRetailer(caller) && !seller.equals(CallerNames.getTokenName(caller));
+        }
 
         boolean isPurchased() {
             return status == BookingStatus.PURCHASED && !departures.isEmpty();
@@ -45,6 +51,21 @@ final class BookingLedger {
     BookingLedger(Counters counters, StateReader state) {
         this.counters = counters;
         this.state = state;
+    }
+
+    /** Precedes {@link #recordReceipt}. */
+    void recordCaller(Command.BookingCommand command, String caller) {
+        Entry entry = entries.computeIfAbsent(command.getBookingId(), _ -> new Entry());
+        if (!(command instanceof Command.BookingUpdate)) {
+            entry.seller = CallerNames.getTokenName(caller);
+        }
+        Entry hold = command instanceof Command.ExchangeForHold exchange
+                ? entries.get(exchange.hold().id())
+                : null;
+        if (entry.isHiddenFrom(caller) || (hold != null && hold.isHiddenFrom(caller))) {
+            throw Invariant.BOOKING_MATCHES_RECEIPTS.createViolation(
+                    "caller=%s changed another seller's booking with command=%s", caller, command);
+        }
     }
 
     /** {@code departures} are those on which the booking has seats afterwards. */
@@ -90,11 +111,14 @@ final class BookingLedger {
         checkReferences(entry);
     }
 
-    void recordRejection(Command.BookingCommand command, Rejection.Cause cause) {
+    void recordRejection(Command.BookingCommand command, Rejection.Cause cause, String caller) {
         counters.add(Counter.LATE_RETRIES_OF_ENDED_BOOKINGS, cause == Rejection.Cause.BOOKING_ENDED ? 1 : 0);
         counters.add(Counter.LATE_RETRIES_OF_MOVED_BOOKINGS, cause == Rejection.Cause.BOOKING_MOVED ? 1 : 0);
         Entry entry = entries.get(command.getBookingId());
-        if (cause == Rejection.Cause.BOOKING_NOT_FOUND && entry != null && entry.isPurchased()) {
+        if (cause == Rejection.Cause.BOOKING_NOT_FOUND
+                && entry != null
+                && entry.isPurchased()
+                && !entry.isHiddenFrom(caller)) {
             throw Invariant.BOOKING_MATCHES_RECEIPTS.createViolation("command=%s did not find its booking", command);
         }
     }

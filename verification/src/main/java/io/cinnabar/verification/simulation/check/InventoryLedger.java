@@ -30,19 +30,20 @@ final class InventoryLedger {
     }
 
     /** Records a command that was executed, and not answered from a stored result. */
-    void recordResult(Command<?> command, Result<?> result, LogEntry entry) {
+    void recordResult(Command<?> command, Result<?> result, LogEntry entry, String caller) {
         long logTime = entry.logTime();
         if (command instanceof Command.Conditional conditional) {
-            recordResult(conditional.command(), result, entry);
+            recordResult(conditional.command(), result, entry, caller);
         } else if (command instanceof Command.BookingCommand bookingCommand) {
             if (result.isAccepted()) {
                 Receipt receipt = toReceipt(bookingCommand, result.getValue());
                 receipt.addedLines().forEach(departures::checkNotCancelled);
                 seats.recordReceipt(bookingCommand, receipt, departures::getDefinition, logTime);
+                bookings.recordCaller(bookingCommand, caller);
                 bookings.recordReceipt(
                         bookingCommand, receipt, seats.listDepartures(bookingCommand.getBookingId()), logTime);
             } else {
-                bookings.recordRejection(bookingCommand, result.getRejection().cause());
+                bookings.recordRejection(bookingCommand, result.getRejection().cause(), caller);
             }
         } else if (command instanceof Command.DepartureCommand departureCommand && result.isAccepted()) {
             departures.recordCommand(departureCommand, entry.index());

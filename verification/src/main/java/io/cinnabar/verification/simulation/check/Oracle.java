@@ -20,6 +20,7 @@ import io.cinnabar.protocol.inventory.DepartureLookup;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.storage.LogEntry;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -234,7 +235,12 @@ public final class Oracle implements AutoCloseable {
             case NONE -> {}
             case ID_EXPIRED -> counters.increment(Counter.EXPIRED_IDS);
             case DEDUPLICATED_TIMED -> counters.increment(Counter.LATE_TIMED_RETRIES);
-            case EXECUTED -> ledger.recordResult(tracked.getCommand(), tracked.decodeResult(resultBytes), entry);
+            case EXECUTED ->
+                ledger.recordResult(
+                        tracked.getCommand(),
+                        tracked.decodeResult(resultBytes),
+                        entry,
+                        new String(engine.getCallerName(), StandardCharsets.US_ASCII));
             case DEDUPLICATED -> counters.increment(Counter.DEDUPLICATED_COMMANDS);
             case DEDUPLICATED_LATE -> counters.increment(Counter.LATE_KEYED_RETRIES);
         }

@@ -56,6 +56,7 @@ public final class TrackedRead {
      */
     private boolean maySkip(boolean mayLackDetails) {
         boolean readsDetails = query instanceof Query.GetBooking
+                || query instanceof Query.GetSellerBooking
                 || (query instanceof Query.GetManifest manifest && manifest.includeDetails());
         return isList() || (readsDetails && mayLackDetails);
     }

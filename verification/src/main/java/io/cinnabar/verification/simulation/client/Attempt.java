@@ -37,6 +37,7 @@ public final class Attempt implements RequestBatch.Callback {
     private final List<byte[]> results = new ArrayList<>();
     private Runnable answerListener = () -> {};
 
+    private String tokenName;
     private boolean isAnswered;
 
     private Attempt(
@@ -55,12 +56,25 @@ public final class Attempt implements RequestBatch.Callback {
         hadDamagedDetails = checker.hasDamagedDetails();
         wasFetchingDetails = checker.isFetchingDetails();
         startIndex = context.oracle().getLastIndex();
+        tokenName = startIndex % 4 == 0 ? "" : "shop-" + startIndex % 23;
     }
 
     public static Attempt sendCommands(
             SimulationContext context, SimulatedMachine machine, List<TrackedCommand> commands) {
+        return sendCommands(context, machine, commands, null);
+    }
+
+    /** A null {@code tokenName} selects one of several sellers. */
+    static Attempt sendCommands(
+            SimulationContext context,
+            SimulatedMachine machine,
+            List<TrackedCommand> commands,
+            @Nullable String tokenName) {
         commands.forEach(TrackedCommand::recordAttempt);
         Attempt attempt = new Attempt(context, machine, commands, List.of());
+        if (tokenName != null) {
+            attempt.tokenName = tokenName;
+        }
         attempt.submit(
                 machine, commands.stream().map(TrackedCommand::getEnvelope).toList());
         return attempt;
@@ -137,7 +151,7 @@ public final class Attempt implements RequestBatch.Callback {
     private void submit(SimulatedMachine machine, List<byte[]> envelopes) {
         ByteWriter writer = new ByteWriter();
         envelopes.forEach(writer::writeBytes);
-        String tokenName = startIndex % 4 == 0 ? "" : "shop-" + startIndex % 23;
+
         if (!machine.submit(new RequestBatch(reads.isEmpty(), writer.finish(), envelopes.size(), tokenName, this))) {
             onRefused(Refusal.NO_LEADER);
         }

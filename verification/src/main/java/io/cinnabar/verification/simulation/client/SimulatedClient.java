@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation.client;
 
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.TrackedCommand;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
@@ -58,7 +59,7 @@ public final class SimulatedClient {
         Attempt attempt;
         if (!commands.isEmpty()) {
             context.counters().increment(Counter.RETRIES);
-            attempt = Attempt.sendCommands(context, machine, commands);
+            attempt = Attempt.sendCommands(context, machine, commands, selectRetailer());
         } else if (context.drawChance(READ_PROBABILITY)) {
             attempt = Attempt.sendReads(
                     context,
@@ -70,13 +71,21 @@ public final class SimulatedClient {
                     .limit(count)
                     .toList();
             attemptCount = 0;
-            attempt = Attempt.sendCommands(context, machine, commands);
+            attempt = Attempt.sendCommands(context, machine, commands, selectRetailer());
         }
         currentAttempt = attempt;
         if (!context.drawChance(RESPONSE_LOSS_PROBABILITY)) {
             attempt.setAnswerListener(() -> finishAttempt(attempt, attempt.hasResults()));
         }
         context.events().schedule(timeoutNanos, () -> finishAttempt(attempt, false));
+    }
+
+    /** Returns a retailer for some of the batches that one may send, and otherwise null. */
+    private @Nullable String selectRetailer() {
+        boolean isRetail = context.oracle().getLastIndex() % 3 == 0
+                && commands.stream()
+                        .noneMatch(command -> command.getCommand().getOpcode().isAdministrative());
+        return isRetail ? CallerNames.formatRetailer("agency", 4) : null;
     }
 
     private void finishAttempt(Attempt attempt, boolean hasResults) {

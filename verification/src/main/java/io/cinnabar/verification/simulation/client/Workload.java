@@ -190,7 +190,12 @@ public final class Workload {
                         random.nextBoolean()
                                 ? DeparturePage.FIRST_CURSOR
                                 : drawDeparture().getSegmentKey());
-            default -> new Query.GetBooking(context.drawElement(bookings).reference());
+            default -> {
+                KnownBooking booking = context.drawElement(bookings);
+                yield booking.reference().id().low() % 4 == 0
+                        ? new Query.GetSellerBooking(booking.reference(), "agency")
+                        : new Query.GetBooking(booking.reference());
+            }
         };
     }
 

@@ -1,0 +1,18 @@
+# Retailers
+
+## Problem
+
+One `sell` token listed, read and cancelled another's booking, and held a whole train with four requests.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where ownership is checked | In the state machine, against the seller that a booking already stores. | In the front end, by reading the booking first: a second round trip, and nothing for the binary protocol. |
+| How execution learns the role and limit | The caller that the log already records becomes `:LIMIT:NAME`. | Reading the tokens file, which differs between replicas for a while. A wrapper command or bits in the keys, which change a retry's fingerprint when the limit changes. A table in the state, whose key every hold would have to declare. |
+| Reads, which have no caller | The replica rewrites `GetBooking` to `GetSellerBooking`. | Filtering the result: its rejections would already tell the version and reference. |
+| What else is allowed | Lists of opcodes and routes, outside the order of the other roles. | A role between `read` and `sell`: `read` has manifests and the feed, and each new read would be open by default. |
+| The limit on held seats | For each departure, counted from its expiry queue when a retailer holds. It stores nothing. | One for the cluster, which would serialize the retailer's holds on one key. |
+| The rate | A token bucket on each replica. | A shared one, which needs a round trip for each request. |
+
+A forward stores no seller, so whoever knows a booking's id can learn that it has moved. Hiding forwards from retailers would break their own old references.
