@@ -23,6 +23,7 @@ every commit, and each peer takes six connections.
 - Publishers first sent only from the log's cache. A follower evicts an entry as soon as it is dispatched and 8 MiB old, so a reader that
   was one window behind needed a rejoin. Simulator seeds 2042 and 2852 repeated that for ever. A subscription now keeps references to four windows.
 - The subscriber acknowledged by its own idea of the window, which need not be the publisher's. The publisher now asks.
+- `status --wait --readers` without a count succeeded before a new reader had reported, since no voter knew of it yet.
 - Guess: a reader could export `cinnabar_sales_state{state="running"}` like a voter. That silences the alert on stopped sales, whose rule takes the maximum.
 
 ## Question for separate machines

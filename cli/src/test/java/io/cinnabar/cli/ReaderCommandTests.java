@@ -69,7 +69,7 @@ class ReaderCommandTests {
                         .join()
                         .isAccepted())
                 .isTrue();
-        assertThat(runOnCluster("status", "--wait", "--readers")
+        assertThat(runOnCluster("status", "--wait", "--readers", "1")
                         .assertExitCode(0)
                         .out())
                 .contains("reader-1", "1 of 1 readers serve");
@@ -111,6 +111,7 @@ class ReaderCommandTests {
                         .err())
                 .contains("reader-7 was never added");
         assertThat(directory.resolve("reader-1")).doesNotExist();
+        runOnCluster("status", "--wait", "--readers", "1", "--timeout", "1s").assertExitCode(1);
     }
 
     private ReaderServer addReader(int addressIndex) throws IOException {

@@ -90,8 +90,9 @@ public final class StatusCommand extends AdminCommand {
 
     @Option(
             names = "--readers",
-            description = "With --wait, also wait until every reader serves and is a complete copy.")
-    boolean shouldWaitForReaders;
+            paramLabel = "N",
+            description = "With --wait, also wait for at least N readers, all of which serve and are complete copies.")
+    int minReaderCount;
 
     @Override
     protected int run() throws IOException, InterruptedException {
@@ -102,8 +103,9 @@ public final class StatusCommand extends AdminCommand {
                 .filter(Objects::nonNull)
                 .toList();
         ReaderAdministrator readerAdministrator = new ReaderAdministrator(getClient());
-        List<MemberStatus> readers = shouldWait && shouldWaitForReaders
-                ? readerAdministrator.waitUntilReady(0, Objects.requireNonNullElse(timeout, DEFAULT_WAIT_TIMEOUT))
+        List<MemberStatus> readers = shouldWait && minReaderCount > 0
+                ? readerAdministrator.waitUntilReady(
+                        minReaderCount, Objects.requireNonNullElse(timeout, DEFAULT_WAIT_TIMEOUT))
                 : readerAdministrator.getStatuses();
         long maxPosition =
                 answers.stream().mapToLong(ReplicaStatus::position).max().orElse(0);
@@ -127,7 +129,7 @@ public final class StatusCommand extends AdminCommand {
         // A rolling restart is how replicas get more memory or disk, so --wait does not require that sales run.
         boolean isSuccess = shouldWait
                 ? ClusterAdministrator.isHealthy(members)
-                        && (!shouldWaitForReaders || ReaderAdministrator.areReady(readers))
+                        && (minReaderCount <= 0 || ReaderAdministrator.areReady(readers, minReaderCount))
                 : cluster.health().sales() == SalesState.RUNNING;
         return isSuccess ? ExitCode.OK : ExitCode.SOFTWARE;
     }

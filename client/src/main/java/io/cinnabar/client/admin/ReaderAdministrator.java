@@ -34,7 +34,7 @@ public final class ReaderAdministrator {
     public List<MemberStatus> waitUntilReady(int minCount, Duration timeout) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         List<MemberStatus> readers = getStatuses();
-        while ((readers.size() < minCount || !areReady(readers)) && System.nanoTime() - deadlineNanos < 0) {
+        while (!areReady(readers, minCount) && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL_MILLIS);
             readers = getStatuses();
         }
@@ -45,7 +45,7 @@ public final class ReaderAdministrator {
     public List<MemberStatus> requireReady(int minCount, Duration timeout) {
         try {
             List<MemberStatus> readers = waitUntilReady(minCount, timeout);
-            if (readers.size() < minCount || !areReady(readers)) {
+            if (!areReady(readers, minCount)) {
                 throw new IllegalStateException("expected %d ready readers within timeout=%s, but readers=%s"
                         .formatted(minCount, timeout, readers));
             }
@@ -56,8 +56,9 @@ public final class ReaderAdministrator {
         }
     }
 
-    public static boolean areReady(List<MemberStatus> readers) {
-        return readers.stream().map(MemberStatus::status).allMatch(status -> status != null && status.isReady());
+    public static boolean areReady(List<MemberStatus> readers, int minCount) {
+        return readers.size() >= minCount
+                && readers.stream().map(MemberStatus::status).allMatch(status -> status != null && status.isReady());
     }
 
     /**
