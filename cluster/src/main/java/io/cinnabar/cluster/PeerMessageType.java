@@ -31,5 +31,9 @@ public enum PeerMessageType {
     /** Answers {@link #EVENT_REQUEST}. */
     EVENT_RESPONSE,
     /** The sender's table of readers. */
-    READERS
+    READERS,
+    /** Asks for a confirmation that the events up to an index are durable. */
+    EVENT_SYNC_REQUEST,
+    /** Answers {@link #EVENT_SYNC_REQUEST}. */
+    EVENT_SYNC_RESPONSE
 }

@@ -2,6 +2,7 @@ package io.cinnabar.feed;
 
 import io.cinnabar.engine.event.EntryEvents;
 import io.cinnabar.engine.event.EventStore;
+import io.cinnabar.engine.event.TransferDurability;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.events.EventCursor;
@@ -24,6 +25,7 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
     private final Retention retention;
     private final PeerReads peers;
     private final GapFetcher gaps;
+    private final TransferGuard transferGuard;
     private final ClientReads clients;
 
     /** Close it after the executors have stopped. */
@@ -31,25 +33,32 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
         context = new FeedContext(environment, settings);
         writer = new FeedWriter(context, this::startClientReads);
         retention = new Retention(context);
-        peers = new PeerReads(environment);
+        peers = new PeerReads(context);
         localReads = new LocalReads(context, writer, retention);
         gaps = new GapFetcher(context, writer, retention, peers);
+        transferGuard = new TransferGuard(context, writer, peers, gaps);
         clients = new ClientReads(context, writer, localReads, peers);
     }
 
     /** Joins a replica that is starting. */
     public void register(ReplicaRegistry registry) {
         context.core = registry.getCoreExecutor();
+        context.replica = registry;
+        transferGuard.register(registry.getPeerRouter());
         peers.register(registry.getPeerRouter(), registry.getTopology(), localReads);
         registry.setEventStore(this);
         registry.addTickListener(nowNanos -> tick(nowNanos, registry));
         registry.addCompletenessCheck(gaps::isComplete);
         registry.addStatusWarning(this::findWarning);
-        context.core.execute(writer::startLoading);
+        context.core.execute(() -> {
+            writer.startLoading();
+            gaps.syncLoadedFiles();
+        });
     }
 
     @Override
     public void startAt(LogPoint point, Runnable progressListener) {
+        transferGuard.onEngineStarted(point.index());
         writer.startAt(toCursor(point), progressListener);
     }
 
@@ -71,6 +80,12 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
     @Override
     public boolean requestDurability(long index) {
         return writer.requestDurability(index);
+    }
+
+    @Override
+    public TransferDurability requestTransferDurability(boolean canReplay) {
+        detectLoss();
+        return transferGuard.requestDurability(canReplay);
     }
 
     @Override
@@ -111,7 +126,18 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
         if (writer.isReadable()) {
             retention.tick(nowNanos, registry.isDiskSpaceLow());
         }
-        gaps.tick(nowNanos, registry.isStateComplete());
+        detectLoss();
+        boolean isStateComplete = registry.isStateComplete();
+        context.lossMarker.update(context.lossMarker.isSet() && !(isStateComplete && gaps.isComplete()));
+        transferGuard.tick(nowNanos);
+        gaps.tick(nowNanos, isStateComplete || transferGuard.isTransferWaiting());
+    }
+
+    private void detectLoss() {
+        if (context.files.pollNewDamage() || context.replica.isStale()) {
+            context.lossMarker.update(true);
+            gaps.clearSearchResults();
+        }
     }
 
     private void startClientReads() {

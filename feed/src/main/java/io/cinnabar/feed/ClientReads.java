@@ -109,8 +109,7 @@ final class ClientReads {
         int expiredCount = outcome.countFailures(Status.EXPIRED) + (localStatus == Status.EXPIRED ? 1 : 0);
         return localStatus != Status.UNAVAILABLE
                 && outcome.countFailures(Status.UNAVAILABLE) == 0
-                && (1 + outcome.countAbsences() == context.environment.getReplicaCount()
-                        || context.isMajority(expiredCount));
+                && (context.isAbsentFromAllPeers(outcome) || context.isMajority(expiredCount));
     }
 
     /** Follows the ranges of the local files and of the peers backward from {@code cursor}. */
@@ -127,7 +126,8 @@ final class ClientReads {
         peers.read(new EventRead(EventRead.Kind.OLDEST_CURSOR, oldest, 0), PEER_TIMEOUT_NANOS, outcome -> {
             if (outcome.block() != null) {
                 findOldestCursor(client, outcome.block().getStart());
-            } else if (context.isMajority(1 + outcome.countAbsences())) {
+            } else if (context.isAbsentFromMajority(context.classifyAbsence(oldest), outcome)
+                    || context.isAbsentFromAllPeers(outcome)) {
                 client.complete(EventBlock.createEmpty(oldest));
             } else {
                 client.fail(Status.UNAVAILABLE);

@@ -29,6 +29,7 @@ final class EventFile {
     private final FileHandle handle;
     private final long id;
     private final EventCursor start;
+    private final Runnable damageListener;
     private volatile EventCursor end;
     private volatile long byteCount;
     private volatile boolean isAppendable;
@@ -44,7 +45,14 @@ final class EventFile {
     private long syncedBytes;
     private boolean isDeleted;
 
-    private EventFile(FileSystem fileSystem, String name, FileHandle handle, long id, EventCursor start) {
+    private EventFile(
+            FileSystem fileSystem,
+            String name,
+            FileHandle handle,
+            long id,
+            EventCursor start,
+            Runnable damageListener) {
+        this.damageListener = damageListener;
         this.fileSystem = fileSystem;
         this.name = name;
         this.handle = handle;
@@ -59,22 +67,27 @@ final class EventFile {
         return fields.matches() ? Long.parseLong(fields.group(1)) : 0;
     }
 
-    static EventFile create(FileSystem fileSystem, long id, EventCursor start) {
+    static EventFile create(FileSystem fileSystem, long id, EventCursor start, Runnable damageListener) {
         String name = formatName(id, start, UNSEALED_SUFFIX);
-        EventFile file = new EventFile(fileSystem, name, fileSystem.create(name), id, start);
+        EventFile file = new EventFile(fileSystem, name, fileSystem.create(name), id, start, damageListener);
         file.index = new BlockIndex();
         file.isAppendable = true;
         return file;
     }
 
     /** Opens a file for which {@link #parseId} is positive. An unsealed one ends with its last intact block. */
-    static EventFile open(FileSystem fileSystem, String name) {
+    static EventFile open(FileSystem fileSystem, String name, Runnable damageListener) {
         Matcher fields = NAME.matcher(name);
         if (!fields.matches()) {
             throw new IllegalArgumentException("name=%s is not that of a file of events".formatted(name));
         }
         EventFile file = new EventFile(
-                fileSystem, name, fileSystem.open(name), parseId(name), EventCursor.parse(fields.group(2)));
+                fileSystem,
+                name,
+                fileSystem.open(name),
+                parseId(name),
+                EventCursor.parse(fields.group(2)),
+                damageListener);
         try {
             file.byteCount = file.handle.getSize();
             file.isSealed = !fields.group(3).equals(UNSEALED_SUFFIX);
@@ -198,6 +211,7 @@ final class EventFile {
                     handle.getPath(),
                     offset);
             isSealed = false;
+            damageListener.run();
         }
         end = intactEnd;
         byteCount = offset;

@@ -6,6 +6,7 @@ import io.cinnabar.storage.file.StorageException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class EventFiles {
     private final FileSystem fileSystem;
     private final List<EventFile> files = new CopyOnWriteArrayList<>();
     private final AtomicLong lastId = new AtomicLong();
+    private final AtomicBoolean hasNewDamage = new AtomicBoolean();
 
     EventFiles(FileSystem fileSystem) {
         this.fileSystem = fileSystem;
@@ -34,17 +36,27 @@ final class EventFiles {
             lastId.accumulateAndGet(id, Math::max);
             try {
                 if (id > 0) {
-                    files.add(EventFile.open(fileSystem, name));
+                    files.add(EventFile.open(fileSystem, name, this::recordDamage));
                 }
             } catch (StorageException e) {
                 LOGGER.error("the events of file={} will be fetched from the peers: {}", name, e.getMessage());
+                recordDamage();
             }
         }
     }
 
+    /** Returns whether a file has turned out to be damaged or unreadable since the last {@link #pollNewDamage}. */
+    boolean hasNewDamage() {
+        return hasNewDamage.get();
+    }
+
+    boolean pollNewDamage() {
+        return hasNewDamage.getAndSet(false);
+    }
+
     /** Creates an empty file, with I/O. */
     EventFile createFile(EventCursor start) {
-        EventFile file = EventFile.create(fileSystem, lastId.incrementAndGet(), start);
+        EventFile file = EventFile.create(fileSystem, lastId.incrementAndGet(), start, this::recordDamage);
         files.add(file);
         return file;
     }
@@ -135,5 +147,9 @@ final class EventFiles {
 
     void close() {
         files.forEach(EventFile::close);
+    }
+
+    private void recordDamage() {
+        hasNewDamage.set(true);
     }
 }

@@ -1,7 +1,9 @@
 package io.cinnabar.feed;
 
 import io.cinnabar.protocol.events.EventCursor;
+import io.cinnabar.protocol.events.EventReadResult.Status;
 import io.cinnabar.replica.ReplicaEnvironment;
+import io.cinnabar.replica.ReplicaRegistry;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -14,6 +16,18 @@ final class FeedContext {
     final FeedSettings settings;
     final EventFiles files;
     final AtomicLong droppedBytes = new AtomicLong();
+
+    final LossMarker lossMarker = new LossMarker(this);
+
+    /** Is set when the feed is registered. */
+    @SuppressWarnings("NullAway.Init")
+    ReplicaRegistry replica;
+
+    /** The index of the state from which the current engine has started. */
+    long engineStartIndex;
+
+    /** Whether a replay could emit the events of an {@link #isTransferUnstored unstored transfer}. */
+    boolean canReplay;
 
     /** Is the replica's own once the feed is registered. */
     Executor core;
@@ -42,6 +56,40 @@ final class FeedContext {
 
     boolean hasWritten(EventCursor cursor) {
         return writtenCursor != null && !writtenCursor.isBefore(cursor);
+    }
+
+    /** Returns whether the state has come from the peers, and is not the stored checkpoint yet. */
+    boolean isTransferUnstored() {
+        return engineStartIndex > replica.getCheckpointIndex();
+    }
+
+    /** Returns whether an unstored transfer has skipped the entry at {@code index}, or an earlier one. */
+    boolean isInUnstoredTransfer(long index) {
+        return isTransferUnstored() && index > replica.getCheckpointIndex();
+    }
+
+    /** Returns whether the disk has every event that it has had, apart from retention. */
+    boolean isDiskIntact() {
+        return !lossMarker.isSet() && !files.hasNewDamage() && replica.hasVotingRight();
+    }
+
+    /** Returns what it implies if the files lack the events before {@code cursor}. */
+    Absence classifyAbsence(EventCursor cursor) {
+        if (!isDiskIntact() || isInUnstoredTransfer(cursor.index())) {
+            return Absence.INCONCLUSIVE;
+        }
+        return files.findFile(file -> file.getStart().isBefore(cursor)) == null ? Absence.BEFORE_OLDEST : Absence.GAP;
+    }
+
+    /** Returns whether the replicas that lack some events include a majority that has not lost them. */
+    boolean isAbsentFromMajority(Absence local, PeerReads.Outcome outcome) {
+        int localCount = local == Absence.INCONCLUSIVE ? 0 : 1;
+        return isMajority(localCount + outcome.countConclusiveAbsences())
+                || (outcome.countFailures(Status.EXPIRED) > 0 && isMajority(1 + outcome.countAbsences()));
+    }
+
+    boolean isAbsentFromAllPeers(PeerReads.Outcome outcome) {
+        return 1 + outcome.countAbsences() == environment.getReplicaCount();
     }
 
     boolean isMajority(int replicaCount) {

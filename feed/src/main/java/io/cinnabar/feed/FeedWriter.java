@@ -67,9 +67,12 @@ final class FeedWriter {
                     if (CheckpointStore.isDiverged(context.environment.fileSystem())) {
                         encoder.discardEvents();
                     }
-                    return true;
+                    return context.environment.fileSystem().listFiles().contains(LossMarker.FILE_NAME);
                 },
-                _ -> {
+                hasLossMarker -> {
+                    if (hasLossMarker) {
+                        context.lossMarker.onFileFound();
+                    }
                     isLoaded = true;
                     startTasks();
                 });
@@ -135,6 +138,11 @@ final class FeedWriter {
         demandedDurableIndex = Math.max(demandedDurableIndex, index);
         requestWrite(index);
         return index <= durableIndex || isDiskFull || generation == divergedGeneration;
+    }
+
+    /** Returns whether the events that the current engine has emitted up to {@code index} are synced. */
+    boolean isDurable(long index) {
+        return context.writtenCursor != null && index <= durableIndex;
     }
 
     /** Syncs all files soon, such as those that were fetched, and then runs {@code callback}. */

@@ -38,7 +38,9 @@ final class GapFetcher {
 
     private boolean isRunning;
     private boolean hasFetched;
+    private boolean isDiskFull;
     private long checkNanos;
+    private long progressNanos;
     private @Nullable Runnable delayedStep;
     private long delayedStepNanos;
 
@@ -49,14 +51,42 @@ final class GapFetcher {
         this.peers = peers;
         appender = new BlockAppender(context);
         checkNanos = context.environment.getNanos() - CHECK_NANOS;
+        progressNanos = checkNanos;
     }
 
-    /** Returns whether the files durably have all retained events that a connected peer has. */
+    /** An earlier process may have ended before it synced what it had fetched. */
+    void syncLoadedFiles() {
+        isRunning = true;
+        hasFetched = true;
+        finishAfterSync(true);
+    }
+
+    /** Returns whether the files durably have all retained events that a majority or a connected peer has. */
     boolean isComplete() {
+        return isCompleteAfter(0);
+    }
+
+    /** Is {@link #isComplete} for the entries after {@code index}. */
+    boolean isCompleteAfter(long index) {
         return writer.isReadable()
                 && context.writtenCursor != null
                 && !hasFetched
-                && findGapEnd(gapEnd -> !searchNanosByGapEnd.containsKey(gapEnd)) == null;
+                && findGapEnd(gapEnd -> gapEnd.index() > index && !searchNanosByGapEnd.containsKey(gapEnd)) == null;
+    }
+
+    /** Returns when the last page was written. */
+    long getProgressNanos() {
+        return progressNanos;
+    }
+
+    /** Returns whether the last page did not fit on the disk. */
+    boolean isDiskFull() {
+        return isDiskFull;
+    }
+
+    /** Call it when the disk has lost events, since its own gaps counted toward those results. */
+    void clearSearchResults() {
+        searchNanosByGapEnd.clear();
     }
 
     /** @param mayStart false while the rest of a rejoin needs the link and the disk */
@@ -101,7 +131,7 @@ final class GapFetcher {
 
     private void handleFileStart(EventCursor gapEnd, PeerReads.Outcome outcome) {
         if (outcome.block() == null) {
-            if (outcome.countFailures(Status.UNAVAILABLE) == 0 && context.isMajority(1 + outcome.countAbsences())) {
+            if (isUnfillable(gapEnd, outcome)) {
                 searchNanosByGapEnd.put(gapEnd, context.environment.getNanos());
             }
             isRunning = false;
@@ -111,6 +141,22 @@ final class GapFetcher {
         EventCursor gapStart = context.files.findPreviousEnd(gapEnd);
         EventCursor fileStart = outcome.block().getStart();
         fetchPage(gapStart.isBefore(fileStart) ? fileStart : gapStart, gapEnd);
+    }
+
+    /** Returns whether neither a disconnected peer nor a replay can be expected to supply the events before {@code gapEnd}. */
+    private boolean isUnfillable(EventCursor gapEnd, PeerReads.Outcome outcome) {
+        if (context.isAbsentFromMajority(context.classifyAbsence(gapEnd), outcome)) {
+            return true;
+        }
+        if (outcome.countFailures(Status.UNAVAILABLE) > 0) {
+            return false;
+        }
+        if (!context.isInUnstoredTransfer(gapEnd.index())) {
+            return context.isAbsentFromAllPeers(outcome);
+        }
+        // An intact peer has stored a checkpoint without them, so they are on a majority, if they exist.
+        return (outcome.absences().contains(Absence.BEFORE_OLDEST) && context.isMajority(1 + outcome.countAbsences()))
+                || (!context.canReplay && context.isAbsentFromAllPeers(outcome));
     }
 
     private void fetchPage(EventCursor after, EventCursor gapEnd) {
@@ -123,6 +169,8 @@ final class GapFetcher {
             }
             hasFetched = true;
             context.runInBackground(() -> appender.tryAppendPage(block, gapEnd), isWritten -> {
+                isDiskFull = !isWritten;
+                progressNanos = isWritten ? context.environment.getNanos() : progressNanos;
                 if (isWritten && block.getEnd().isBefore(gapEnd)) {
                     delayedStep = () -> fetchPage(block.getEnd(), gapEnd);
                     delayedStepNanos =
@@ -145,11 +193,15 @@ final class GapFetcher {
                     if (hasDeleted) {
                         LOGGER.warn("deleted the events of an abandoned history up to cursor={}", abandonedCursor);
                     }
-                    writer.requestSync(() -> {
-                        isRunning = false;
-                        hasFetched = false;
-                        checkNanos = context.environment.getNanos() - (isFilled ? CHECK_NANOS : 0);
-                    });
+                    finishAfterSync(isFilled);
                 });
+    }
+
+    private void finishAfterSync(boolean isNextCheckDue) {
+        writer.requestSync(() -> {
+            isRunning = false;
+            hasFetched = false;
+            checkNanos = context.environment.getNanos() - (isNextCheckDue ? CHECK_NANOS : 0);
+        });
     }
 }

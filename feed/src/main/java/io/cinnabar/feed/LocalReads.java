@@ -58,7 +58,14 @@ final class LocalReads {
 
     private boolean hasExecuted(EventRead read) {
         EventCursor written = context.writtenCursor;
+        long index = read.kind() == EventRead.Kind.EVENTS
+                ? read.cursor().index() + 1
+                : read.cursor().index();
+        // The transfer may yet yield to a replay, which emits the events.
+        boolean mayReplay = context.canReplay
+                && context.isInUnstoredTransfer(read.kind() == EventRead.Kind.CURSOR_AT_TIME ? Long.MAX_VALUE : index);
         return written != null
+                && !mayReplay
                 && switch (read.kind()) {
                     case EVENTS -> read.cursor().isBefore(written);
                     case CURSOR_AT_TIME -> read.argument() <= written.logTime();

@@ -30,19 +30,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * EVENT_REQUEST   i64 request id, the body of an {@link EventRead}; on the control lane
- * EVENT_RESPONSE  i64 request id, an {@link EventReadResult}; on a bulk lane unless it is small
+ * EVENT_RESPONSE  i64 request id, u8 {@link Absence}, an {@link EventReadResult}; on a bulk lane unless it is small
  * </pre>
  */
 final class PeerReads {
-    /** The first result with a block, or else the status of each peer that has answered. */
-    record Outcome(@Nullable EventBlock block, List<Status> failures) {
+    /** The first result with a block, or else the status of each peer that has answered, and the kind of each absence. */
+    record Outcome(@Nullable EventBlock block, List<Status> failures, List<Absence> absences) {
         int countFailures(Status status) {
             return Collections.frequency(failures, status);
         }
 
         /** Returns the number of peers that have executed far enough, and lack the events. */
         int countAbsences() {
-            return countFailures(Status.MISSING) + countFailures(Status.EXPIRED);
+            return absences.size();
+        }
+
+        int countConclusiveAbsences() {
+            return absences.size() - Collections.frequency(absences, Absence.INCONCLUSIVE);
         }
     }
 
@@ -52,6 +56,7 @@ final class PeerReads {
         final Consumer<Outcome> callback;
         final ArrayDeque<Integer> remainingPeerIds;
         final List<Status> failures = new ArrayList<>();
+        final List<Absence> absences = new ArrayList<>();
         int peerId;
         long deadlineNanos;
 
@@ -69,6 +74,9 @@ final class PeerReads {
     /** Each page costs a round trip, and delays the log's payloads on a link of 1 Gbit/s by 2 ms for each block. */
     private static final int PAGE_BLOCK_COUNT = 4;
 
+    private static final Absence[] ABSENCES = Absence.values();
+
+    private final FeedContext context;
     private final ReplicaEnvironment environment;
 
     /** The peer that last had a block is first, and one that has timed out is last. */
@@ -84,8 +92,9 @@ final class PeerReads {
     /** Starts at a random value, so that a response to an earlier process matches no request. */
     private long lastRequestId;
 
-    PeerReads(ReplicaEnvironment environment) {
-        this.environment = environment;
+    PeerReads(FeedContext context) {
+        this.context = context;
+        environment = context.environment;
         lastRequestId = environment.incarnation();
     }
 
@@ -100,13 +109,21 @@ final class PeerReads {
         router.registerDecoder(PeerMessageType.EVENT_REQUEST, (peerId, body) -> {
             long requestId = body.readLong();
             EventRead read = EventRead.readBody(body);
-            return () -> localReads.read(read, PAGE_BLOCK_COUNT, result -> sendResponse(peerId, requestId, result));
+            return () -> localReads.read(
+                    read,
+                    PAGE_BLOCK_COUNT,
+                    result -> sendResponse(peerId, requestId, context.classifyAbsence(read.cursor()), result));
         });
         router.registerDecoder(PeerMessageType.EVENT_RESPONSE, (_, body) -> {
             long requestId = body.readLong();
+            Absence absence = body.readEnum(ABSENCES);
             EventReadResult result = EventReadResult.read(body);
-            return () -> handleResponse(requestId, result);
+            return () -> handleResponse(requestId, absence, result);
         });
+    }
+
+    Collection<Integer> getConnectedPeerIds() {
+        return connectedPeerIds;
     }
 
     /** {@code timeoutNanos} is for each peer. {@code callback} may run before this returns. */
@@ -146,7 +163,7 @@ final class PeerReads {
     private void askNextPeer(Search search) {
         search.remainingPeerIds.retainAll(connectedPeerIds);
         if (search.remainingPeerIds.isEmpty()) {
-            search.callback.accept(new Outcome(null, search.failures));
+            search.callback.accept(new Outcome(null, search.failures, search.absences));
             return;
         }
         search.peerId = search.remainingPeerIds.remove();
@@ -159,13 +176,16 @@ final class PeerReads {
                 .sendControl(search.peerId, search.read.writeBody(message).finish());
     }
 
-    private void handleResponse(long requestId, EventReadResult result) {
+    private void handleResponse(long requestId, Absence absence, EventReadResult result) {
         Search search = searchesByRequestId.remove(requestId);
         if (search == null) {
             return;
         }
         if (!result.hasBlock()) {
             search.failures.add(result.status());
+            if (result.status() == Status.MISSING || result.status() == Status.EXPIRED) {
+                search.absences.add(absence);
+            }
             askNextPeer(search);
             return;
         }
@@ -173,17 +193,19 @@ final class PeerReads {
             connectedPeerIds.addFirst(search.peerId);
             timedOutPeerIds.remove(search.peerId);
         }
-        search.callback.accept(new Outcome(result.block(), search.failures));
+        search.callback.accept(new Outcome(result.block(), search.failures, search.absences));
     }
 
-    private void sendResponse(int peerId, long requestId, EventReadResult result) {
+    private void sendResponse(int peerId, long requestId, Absence absence, EventReadResult result) {
         int blockBytes = result.block().getEncodedLength();
-        ByteWriter message = new ByteWriter(3 + Long.BYTES + blockBytes);
+        ByteWriter message = new ByteWriter(4 + Long.BYTES + blockBytes);
         boolean isBulk = blockBytes > MAX_CONTROL_BYTES;
         if (isBulk) {
             message.writeByte(PeerMessageRouter.ROUTED_BULK_MARKER);
         }
-        result.write(message.writeEnum(PeerMessageType.EVENT_RESPONSE).writeLong(requestId));
+        result.write(message.writeEnum(PeerMessageType.EVENT_RESPONSE)
+                .writeLong(requestId)
+                .writeEnum(absence));
         if (isBulk) {
             environment.transport().sendBulk(peerId, 0, message.finish());
         } else {

@@ -2,6 +2,7 @@ package io.cinnabar.recovery;
 
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.GarbageBudget;
+import io.cinnabar.engine.event.EventStore;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 
@@ -38,6 +39,10 @@ public interface RecoveryHost {
 
     /** Returns the details of the present state. */
     FileDetailsStore getDetails();
+
+    default EventStore getEventStore() {
+        return EventStore.NONE;
+    }
 
     /** Returns the history of the present state. */
     StateHistory getHistory();

@@ -469,7 +469,7 @@ final class Rejoin {
         } else if (state.origin() == Origin.TRANSFER) {
             pullForState(log, state);
         }
-        Phase next = switch (transfer.poll()) {
+        Phase next = switch (transfer.poll(() -> canReplayFromCheckpoint(log))) {
             case Transfer.Fetching _, Transfer.Committing _ -> transferring;
             case Transfer.Committed committed -> {
                 effects.add(new InstallSnapshot(sources.getHighestTerm(), committed.point()));
@@ -491,6 +491,13 @@ final class Rejoin {
         return next;
     }
 
+    private boolean canReplayFromCheckpoint(LogView log) {
+        long unreadableIndex =
+                context.log().findLastReadableIndex(context.store().getPoint().index() + 1) + 1;
+        boolean hasEarlierEntries = unreadableIndex > getLastUnloggedIndex(log) || sources.hasEntry(unreadableIndex);
+        return hasEarlierEntries && (logCatchUp.isWithinReach(log) || sources.hasEntry(log.commitIndex() + 1));
+    }
+
     /** The majority may need a suspended log, which need not wait for the transfer if it can catch up sooner. */
     private void resumeLogIfCommitsStall(LogView log) {
         if (logCatchUp.getMode() == Mode.SUSPENDED
@@ -509,8 +516,7 @@ final class Rejoin {
 
     private Phase handleFailure(Transfer.Failed failure, StateView state) {
         LOGGER.warn("the state transfer failed and will be planned again: {}", failure.reason());
-        // Only a replay can decide between peers whose digests differ.
-        remainingTransferCount = failure.isDisputed() ? 0 : remainingTransferCount - 1;
+        remainingTransferCount = failure.needsReplay() ? 0 : remainingTransferCount - 1;
         if (failure.cause() instanceof DamagedStateException) {
             context.store().dropProgress();
             checkpointCondition = isRepairing() ? checkpointCondition : CheckpointCondition.SUSPECT;

@@ -20,6 +20,7 @@
  *   <li>{@code execution_done}: The backlog is applied: stage 2, if the replica votes.
  *   <li>{@code details_received}, {@code details_omitted}, {@code checkpoint_committed}: The snapshot has arrived; a
  *       later state is stored instead; it is durable.
+ *   <li>{@code events_awaited}: No majority has confirmed the snapshot's events, so it is stored only once they are here.
  *   <li>{@code log_pulled}: The replica needs nothing more from its peers.
  *   <li>{@code sync_done}: The log is durable through the backlog.
  *   <li>{@code complete}: Stage 3, if the replica votes. The rejoin has ended.

@@ -5,6 +5,7 @@ import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.Topology;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.GarbageBudget;
+import io.cinnabar.engine.event.EventStore;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteWriter;
@@ -192,6 +193,11 @@ final class RecoveryDriver {
         @Override
         public FileDetailsStore getDetails() {
             return applier.getState().getDetails();
+        }
+
+        @Override
+        public EventStore getEventStore() {
+            return applier.getState().getEventStore();
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.cinnabar.replica;
 import io.cinnabar.cluster.Topology;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.Role;
+import io.cinnabar.consensus.VotingState;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
@@ -156,6 +157,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
                 ? 1
                 : 0;
         registry = new ReplicaRegistry(core, state, topology, this::getCondition, maintenance::isDiskSpaceLow);
+        registry.setStaleCheck(() -> raft.getVotingState() == VotingState.STALE || recovery.isRepairing());
     }
 
     /**

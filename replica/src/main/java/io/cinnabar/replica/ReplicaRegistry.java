@@ -44,6 +44,8 @@ public final class ReplicaRegistry {
     private final List<WarningSource> warningSources = new ArrayList<>();
     private @Nullable ReaderHost readerHost;
 
+    private BooleanSupplier staleCheck = () -> false;
+
     public interface WarningSource {
         /** Returns a sentence on what needs an operator now, or null. */
         @Nullable
@@ -72,6 +74,20 @@ public final class ReplicaRegistry {
     /** Returns {@link ReplicaCondition#isComplete}, which ignores the components. */
     public boolean isStateComplete() {
         return conditions.get().isComplete();
+    }
+
+    /** Returns {@link ReplicaCondition#hasVotingRight}. */
+    public boolean hasVotingRight() {
+        return conditions.get().hasVotingRight();
+    }
+
+    /** Returns whether the restart rules have found that the disk has lost data, and it has not caught up since. */
+    public boolean isStale() {
+        return staleCheck.getAsBoolean();
+    }
+
+    public long getCheckpointIndex() {
+        return state.getCheckpointIndex();
     }
 
     /** Returns whether what can be fetched again, or has expired early, must give up its space. */
@@ -143,6 +159,10 @@ public final class ReplicaRegistry {
     /** Adds a section to the status, which the command line, the HTTP API and the dashboard show after "Replica N: ". */
     public void addStatusWarning(WarningSource source) {
         warningSources.add(source);
+    }
+
+    void setStaleCheck(BooleanSupplier check) {
+        staleCheck = check;
     }
 
     /** Returns whether a handler has taken {@code batch}. Thread-safe. */

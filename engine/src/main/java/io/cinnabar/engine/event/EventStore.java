@@ -36,6 +36,16 @@ public interface EventStore {
     }
 
     /**
+     * Returns whether the transferred state at which the engine has started may be stored, and otherwise starts to fetch
+     * its events. The caller repeats it.
+     *
+     * @param canReplay whether the local log and the peers have the entries from which this replica could emit them
+     */
+    default TransferDurability requestTransferDurability(boolean canReplay) {
+        return TransferDurability.DURABLE;
+    }
+
+    /**
      * Passes the encoded result of {@code read} to {@code callback}, on core. An empty one makes the client repeat it.
      *
      * @param point includes every command that was acknowledged before the read arrived; it may not be appended yet

@@ -4,6 +4,7 @@ import static io.cinnabar.recovery.RecoverySettings.LEASE_NANOS;
 
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.ReferencedIds;
+import io.cinnabar.engine.event.TransferDurability;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.snapshot.Snapshot;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to replace the state by a snapshot of the peers: lease its images, start an engine, fetch the lines that
- * changed, end the lease, fetch the details that are missing, and commit the checkpoint. That is of a later state if
- * details of the snapshot were omitted. Confined to the core thread.
+ * changed, end the lease, fetch the details that are missing, and commit the checkpoint once its events are durable.
+ * That is of a later state if details of the snapshot were omitted. Confined to the core thread.
  */
 public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     private final RecoveryContext context;
@@ -48,6 +49,10 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     private long appliedIndex;
     private int activeFetchCount;
     private boolean isSaving;
+
+    /** Each save restarts the timeout of a complete download, so it is saved only once. */
+    private boolean isDownloadSaved;
+
     private boolean hasSavedDetails;
     private boolean isLeaseReleased;
 
@@ -65,9 +70,10 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
      * The previous checkpoint remains.
      *
      * @param cause null unless the bytes or the disk are at fault
-     * @param isDisputed whether the peers' digests differ and none has a majority
+     * @param needsReplay whether another transfer would fail too: the peers' digests differ and none has a majority, or
+     *     no peer has the snapshot's events
      */
-    public record Failed(String reason, @Nullable RuntimeException cause, boolean isDisputed) implements Status {}
+    public record Failed(String reason, @Nullable RuntimeException cause, boolean needsReplay) implements Status {}
 
     /** What exists once the engine has started. Only the peers that report {@code digest} are sources. */
     private record Download(
@@ -182,13 +188,17 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             progressNanos = context.getNanos();
         } else if (context.getNanos() - progressNanos > sources.getMaxStallNanos()) {
             endWithFailure("no peer has sent anything for too long", null);
-        } else if (download != null) {
+        } else if (download != null && !isDownloadSaved) {
             saveProgressIfDue(download);
         }
     }
 
-    /** Takes the step that is due, if any. */
-    public Status poll() {
+    /**
+     * Takes the step that is due, if any.
+     *
+     * @param replayCheck returns whether a replay from the stored checkpoint is possible instead
+     */
+    public Status poll(BooleanSupplier replayCheck) {
         if (!isFetching()) {
             return status;
         }
@@ -201,7 +211,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             endWithFailure("most peers report another digest than the first ones did", null);
         } else if (download.installer().getPendingCount() == 0) {
             download.details().start();
-            advanceDownload(download);
+            advanceDownload(download, replayCheck);
         }
         return status;
     }
@@ -340,7 +350,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         }
     }
 
-    private void advanceDownload(Download current) {
+    private void advanceDownload(Download current, BooleanSupplier replayCheck) {
         if (isStateVerified() && !isLeaseReleased) {
             report.recordEvent("images_verified");
             isLeaseReleased = true;
@@ -350,7 +360,16 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             report.recordEvent("details_received");
         }
         if (isLeaseReleased && current.isComplete()) {
-            startCommitIfDue(current);
+            TransferDurability events =
+                    context.host().getEventStore().requestTransferDurability(replayCheck.getAsBoolean());
+            if (events == TransferDurability.DURABLE) {
+                startCommitIfDue(current);
+            } else if (events == TransferDurability.PENDING) {
+                report.recordEvent("events_awaited");
+                progressNanos = context.getNanos();
+            } else {
+                endWithFailure(new Failed("no peer supplies the events of the change feed", null, true));
+            }
         } else if (isLeaseReleased && !current.details().isComplete()) {
             current.collector().poll(current.details().getUnstoredBytes());
         }
@@ -394,6 +413,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
             return;
         }
         isSaving = true;
+        isDownloadSaved = isLeaseReleased && current.isComplete();
         boolean isVerified = isStateVerified();
         boolean hasDetails = current.details().getStoredBatchCount() > 0;
         SnapshotFetch.submitTask(context, this, () -> {
@@ -419,8 +439,12 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
     }
 
     private void endWithFailure(String reason, @Nullable RuntimeException cause) {
+        endWithFailure(new Failed(reason, cause, leases.isDisputed()));
+    }
+
+    private void endWithFailure(Failed failure) {
         if (!isEnded()) {
-            status = new Failed(reason, cause, leases.isDisputed());
+            status = failure;
             leases.release();
             if (download != null) {
                 download.collector().close();

@@ -122,6 +122,14 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         events = store;
     }
 
+    public EventStore getEventStore() {
+        return events;
+    }
+
+    public long getCheckpointIndex() {
+        return store.getPoint().index();
+    }
+
     public Engine getEngine() {
         return engine;
     }

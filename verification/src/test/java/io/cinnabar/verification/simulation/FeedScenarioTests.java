@@ -25,9 +25,7 @@ class FeedScenarioTests {
         try (Scenario scenario = new Scenario(replicaCount, new TestProfile().setRetentionKib(64))) {
             scenario.discardLogPrefix();
             for (SimulatedMachine machine : scenario.getMachines()) {
-                machine.kill();
-                machine.getDisk().erase();
-                machine.start();
+                replaceDisk(machine);
                 scenario.checkProgress();
             }
 
@@ -54,6 +52,75 @@ class FeedScenarioTests {
             source.kill();
 
             checkWholeFeed(scenario, followers);
+        }
+    }
+
+    @Test
+    void eventsSurviveTheLossOfTheOnlySourceOnceTwoTransfersAreStored() {
+        try (Scenario scenario = createTransferScenario()) {
+            SimulatedMachine source = scenario.getLeader();
+            List<SimulatedMachine> followers = startTransfersOfAllFollowers(scenario);
+            scenario.waitUntil(() ->
+                    followers.stream().allMatch(follower -> Scenario.hasReached(follower, "checkpoint_committed")));
+
+            replaceDisk(source);
+
+            scenario.checkProgress();
+            checkWholeFeed(scenario, scenario.getMachines());
+        }
+    }
+
+    @Test
+    void aTransferYieldsToAReplayIfItsSourceHasLostTheEvents() {
+        try (Scenario scenario = createTransferScenario()) {
+            SimulatedMachine source = scenario.getLeader();
+            startTransfersOfAllFollowers(scenario);
+
+            for (String name : listEventFiles(source)) {
+                source.getDisk().flipBit(name, 20);
+            }
+
+            scenario.checkProgress();
+            checkWholeFeed(scenario, scenario.getMachines());
+        }
+    }
+
+    @Test
+    void aTransferDoesNotWaitForEventsThatAMajorityHas() {
+        try (Scenario scenario = createTransferScenario()) {
+            SimulatedMachine follower = scenario.listFollowers().getFirst();
+            follower.kill();
+            scenario.runMillis(2000);
+            follower.start();
+
+            scenario.waitUntil(() -> Scenario.hasReached(follower, "checkpoint_committed"));
+
+            assertThat(Scenario.hasReached(follower, "events_awaited")).isFalse();
+        }
+    }
+
+    @Test
+    void aReplacedDiskIsNotCompleteWhileAnUnreachableReplicaMayHaveItsEvents() {
+        TestProfile profile =
+                new TestProfile().setShortLogKib(1).setRetentionKib(64).setRoute(RouteChoice.TRANSFER);
+        try (Scenario scenario = new Scenario(3, profile)) {
+            scenario.discardLogPrefix();
+            scenario.stopLoad();
+            SimulatedMachine holder = scenario.getLeader();
+            SimulatedMachine replaced = scenario.listFollowers().getFirst();
+            replaceDisk(replaced);
+            scenario.waitUntil(() -> replaced.getStatus().isVoting());
+            holder.kill();
+            // The third replica then stands for one that has stored a transfer, and has yet to fetch the events.
+            deleteEventsOfOthers(scenario, holder);
+            scenario.waitUntil(replaced::isServing);
+            scenario.runMillis(10_000);
+
+            assertThat(replaced.getStatus().health().lacksOnlyEvents()).isTrue();
+            holder.start();
+            scenario.checkProgress();
+            deleteEventsOfOthers(scenario, replaced);
+            checkWholeFeed(scenario, List.of(replaced));
         }
     }
 
@@ -150,6 +217,35 @@ class FeedScenarioTests {
 
             checkWholeFeed(scenario, List.of(leader));
         }
+    }
+
+    private static Scenario createTransferScenario() {
+        Scenario scenario = new Scenario(3, new TestProfile().setShortLogKib(1).setRoute(RouteChoice.TRANSFER));
+        scenario.startLoad();
+        return scenario;
+    }
+
+    /** Only the leader has executed the entries that commit while the first follower has a gap and the second is down. */
+    private static List<SimulatedMachine> startTransfersOfAllFollowers(Scenario scenario) {
+        List<SimulatedMachine> followers = scenario.listFollowers();
+        followers.getFirst().kill();
+        scenario.runMillis(2000);
+        scenario.network.setBulkBlocked(true);
+        followers.getFirst().start();
+        scenario.waitUntil(() -> followers.getFirst().getStatus().isVoting());
+        followers.getLast().losePower();
+        scenario.runMillis(2000);
+        scenario.stopLoad();
+        followers.getLast().start();
+        scenario.waitUntil(() -> Scenario.hasReached(followers.getLast(), "plan"));
+        scenario.network.setBulkBlocked(false);
+        return followers;
+    }
+
+    private static void replaceDisk(SimulatedMachine machine) {
+        machine.kill();
+        machine.getDisk().erase();
+        machine.start();
     }
 
     /** Needs a checkpoint, before which no replica executes anything again. */

@@ -116,8 +116,7 @@ public final class ProgressChecker {
         long requestNanos = 0;
         for (SimulatedMachine machine : machines) {
             while (!machine.isServing()
-                    || !isMember(
-                            machine, machines.size() < cluster.getMachines().size())
+                    || !machine.getStatus().isFullMember()
                     || machine.getChecker().getMatchingDigestIndex() <= startIndex) {
                 if (context.events().getNanos() >= requestNanos) {
                     requestNanos = context.events().getNanos() + RETRY_NANOS;
@@ -126,14 +125,6 @@ public final class ProgressChecker {
                 waitForNextPoll(machine, "does not vote or lacks the oracle's digest");
             }
         }
-    }
-
-    /** The replicas that are cut off may have the only copies of some events. */
-    private static boolean isMember(SimulatedMachine machine, boolean isMinorityCutOff) {
-        return machine.getStatus().isFullMember()
-                || (isMinorityCutOff
-                        && machine.getStatus().isVoting()
-                        && machine.getStatus().health().lacksOnlyEvents());
     }
 
     private void waitForNextPoll(SimulatedMachine machine, String problem) {

@@ -281,12 +281,7 @@ public final class SimulatedMachine {
         return hasExecutedWrongly;
     }
 
-    /** Records that a fault has damaged what may be the only copy of some events. */
-    public void permitEventLoss() {
-        hasDroppedEvents = true;
-    }
-
-    /** Returns whether any process has dropped events, for retention or for space, or their loss is permitted. */
+    /** Returns whether any process has dropped events, for retention or for space. */
     public boolean hasDroppedEvents() {
         return hasDroppedEvents || (process != null && process.feed().getDroppedBytes() > 0);
     }

@@ -145,19 +145,7 @@ final class DataFaults {
             context.trace("replica %d: flip a bit in file=%s", machine.getId(), name);
             context.counters().increment(Counter.BIT_FLIPS);
             getVictim(machine).hasLatentDamage = true;
-            if (name.startsWith("events_") && !hasCompleteMajorityWithout(machine)) {
-                machine.permitEventLoss();
-            }
         }
-    }
-
-    /** Only then does the feed promise another copy of each event of {@code excluded}. */
-    private boolean hasCompleteMajorityWithout(SimulatedMachine excluded) {
-        long completeCount = cluster.getMachines().stream()
-                .filter(machine -> machine.getId() != excluded.getId() && machine.isServing())
-                .filter(machine -> machine.getStatus().isFullMember())
-                .count();
-        return completeCount > cluster.getMachines().size() / 2;
     }
 
     void corruptState(SimulatedMachine machine) {

@@ -1,0 +1,126 @@
+package io.cinnabar.feed;
+
+import io.cinnabar.cluster.PeerMessageType;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.engine.event.TransferDurability;
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.replica.PeerMessageRouter;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a transferred state may be stored: once a majority of peers has confirmed its events, or this replica has
+ * fetched them. Until then the replica keeps its checkpoint, its log and any gap, so a replay can still emit them. Every
+ * event below a stored checkpoint is therefore on that disk or on a majority. See journal/change-feed.md. Confined to core.
+ *
+ * <pre>
+ * EVENT_SYNC_REQUEST   i64 index; repeated until it is answered
+ * EVENT_SYNC_RESPONSE  i64 index: each event up to it is durable on the sender or on a majority
+ * </pre>
+ */
+final class TransferGuard {
+    private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A transfer yields to a possible replay once no page of events has arrived for this long. */
+    private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final FeedContext context;
+    private final FeedWriter writer;
+    private final PeerReads peers;
+    private final GapFetcher gaps;
+    private final Set<Integer> confirmedPeerIds = new HashSet<>();
+    private boolean isTransferWaiting;
+    private long waitStartNanos;
+    private long requestNanos;
+
+    TransferGuard(FeedContext context, FeedWriter writer, PeerReads peers, GapFetcher gaps) {
+        this.context = context;
+        this.writer = writer;
+        this.peers = peers;
+        this.gaps = gaps;
+    }
+
+    void register(PeerMessageRouter router) {
+        router.registerDecoder(PeerMessageType.EVENT_SYNC_REQUEST, (peerId, body) -> {
+            long index = body.readLong();
+            return () -> handleRequest(peerId, index);
+        });
+        router.registerDecoder(PeerMessageType.EVENT_SYNC_RESPONSE, (peerId, body) -> {
+            long index = body.readLong();
+            return () -> {
+                if (index == context.engineStartIndex) {
+                    confirmedPeerIds.add(peerId);
+                }
+            };
+        });
+    }
+
+    /** The confirmations arrive during the transfer, so that they add nothing to its time. */
+    void onEngineStarted(long index) {
+        context.engineStartIndex = index;
+        context.canReplay = true;
+        confirmedPeerIds.clear();
+        isTransferWaiting = false;
+        requestNanos = context.environment.getNanos() - REQUEST_INTERVAL_NANOS;
+    }
+
+    /** Returns whether a transfer lacks nothing but its events. */
+    boolean isTransferWaiting() {
+        return isTransferWaiting && needsEvents();
+    }
+
+    void tick(long nowNanos) {
+        if (nowNanos - requestNanos >= REQUEST_INTERVAL_NANOS && needsEvents()) {
+            requestNanos = nowNanos;
+            for (int peerId : peers.getConnectedPeerIds()) {
+                if (!confirmedPeerIds.contains(peerId)) {
+                    sendIndex(peerId, PeerMessageType.EVENT_SYNC_REQUEST, context.engineStartIndex);
+                }
+            }
+        }
+    }
+
+    TransferDurability requestDurability(boolean canReplay) {
+        context.canReplay = canReplay;
+        if (!needsEvents() || gaps.isCompleteAfter(context.replica.getCheckpointIndex())) {
+            return TransferDurability.DURABLE;
+        }
+        long nowNanos = context.environment.getNanos();
+        waitStartNanos = isTransferWaiting ? waitStartNanos : nowNanos;
+        isTransferWaiting = true;
+        if (Math.min(nowNanos - waitStartNanos, nowNanos - gaps.getProgressNanos()) < FETCH_TIMEOUT_NANOS) {
+            return TransferDurability.PENDING;
+        }
+        if (canReplay) {
+            return TransferDurability.NEEDS_REPLAY;
+        }
+        // Only the checkpoint can free space.
+        return writer.isDiskFull() || gaps.isDiskFull() ? TransferDurability.DURABLE : TransferDurability.PENDING;
+    }
+
+    /** A stale disk counts as lost until it is complete, and an earlier format has no events. */
+    private boolean needsEvents() {
+        return context.isTransferUnstored()
+                && !context.isMajority(confirmedPeerIds.size())
+                && !context.replica.isStale()
+                && context.environment.version().getCurrent() >= FormatVersion.V7;
+    }
+
+    private void handleRequest(int peerId, long index) {
+        if (!context.isTransferUnstored() && context.isDiskIntact()) {
+            writer.requestDurability(index);
+            if (writer.isDurable(index)) {
+                sendIndex(peerId, PeerMessageType.EVENT_SYNC_RESPONSE, index);
+            }
+        }
+    }
+
+    private void sendIndex(int peerId, PeerMessageType type, long index) {
+        context.environment
+                .transport()
+                .sendControl(
+                        peerId,
+                        new ByteWriter().writeEnum(type).writeLong(index).finish());
+    }
+}
