@@ -26,6 +26,20 @@ every commit, and each peer takes six connections.
 - `status --wait --readers` without a count succeeded before a new reader had reported, since no voter knew of it yet.
 - Guess: a reader could export `cinnabar_sales_state{state="running"}` like a voter. That silences the alert on stopped sales, whose rule takes the maximum.
 
+## Runs
+
+All on 16 shared cores at a load average of 20 to 200, so they show function and not speed. One run each.
+
+| Run | Result |
+|---|---|
+| `bench reader-restart --replicas 3 --readers 4 --state 200MB --rate 30k --empty-disks` | Verified. The reader was complete after 7.7 s, and readers supplied 79% of its bytes. Worst second 92%. |
+| The same with 32 small readers, 1,000 commands/s, 4,000 reads/s and 5 MB | Verified, with no failed request and no election. Eight erased readers were complete after 8.5 s. Worst second 53%, reads' p99 1.2 s. |
+| 32 readers and five voters, three times, at load averages of 110 to 220 | None ended. In two the starved voters kept losing their leader; in one, ports were still in use. |
+| The simulator, with voters that answer from their own commit index | 9 of 12 seeds with readers report a stale read. |
+
+Open: after the lowest eight readers were killed, the others formed chains of up to six hops, because a denied reader tries the highest
+lower id next. Nothing shortens a chain later, and each hop delays a read index.
+
 ## Question for separate machines
 
 One machine cannot show whether reads grow with the readers, since they share its cores. With 5 voters, 4 to 32 readers and generators on
