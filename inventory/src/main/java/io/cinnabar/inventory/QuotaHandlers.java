@@ -44,9 +44,7 @@ final class QuotaHandlers {
             }
             QuotaTable table = departure.getQuotas();
             if (table.listUsages().stream()
-                    .anyMatch(usage ->
-                            change.removedNames().contains(usage.quota().name())
-                                    && Collections.max(usage.usedCounts()) > 0)) {
+                    .anyMatch(usage -> endsQuota(change, usage.quota()) && Collections.max(usage.usedCounts()) > 0)) {
                 return Cause.QUOTA_IN_USE;
             }
             SortedMap<Integer, Quota> quotas = applyChange(table, change);
@@ -67,6 +65,14 @@ final class QuotaHandlers {
             }
             result.writeBoolean(true).writeEnum(isChanged ? Change.UPDATED : Change.UNCHANGED);
             return null;
+        }
+
+        /** Returns whether {@code change} removes {@code old}, or replaces it by a quota of the other kind. */
+        private static boolean endsQuota(QuotaChange change, Quota old) {
+            return change.removedNames().contains(old.name())
+                    || change.quotas().stream()
+                            .anyMatch(quota ->
+                                    quota.name().equals(old.name()) && quota.withoutSeat() != old.withoutSeat());
         }
 
         /** A new quota takes the lowest free number. */

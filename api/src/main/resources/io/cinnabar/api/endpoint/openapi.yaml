@@ -1646,7 +1646,7 @@ components:
         - const: urn:cinnabar:problem:seat-not-found
           description: "422: the departure has no such seat"
         - const: urn:cinnabar:problem:seat-not-booked
-          description: "422: the line does not have a seat with these labels"
+          description: "422: the line does not have a seat with these labels, or the request lists it twice"
         - const: urn:cinnabar:problem:line-not-found
           description: "422: the booking has no such line"
         - const: urn:cinnabar:problem:booking-too-large
@@ -1660,7 +1660,7 @@ components:
         - const: urn:cinnabar:problem:quota-exhausted
           description: "409: the quota has too few tickets left on a leg of the range"
         - const: urn:cinnabar:problem:quota-in-use
-          description: "409: a quota to remove has sold or held tickets; set its limit to 0 instead"
+          description: "409: a quota with sold or held tickets cannot be removed, or change whether they have seats; set its limit to 0 instead"
         - const: urn:cinnabar:problem:too-many-quotas
           description: "422: the departure would have more than 64 quotas"
         - const: urn:cinnabar:problem:rate-limited

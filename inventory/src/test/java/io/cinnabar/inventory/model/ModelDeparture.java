@@ -278,6 +278,13 @@ final class ModelDeparture {
                         .filter(Objects::nonNull)
                         .anyMatch(change.removedNames()::contains),
                 Cause.QUOTA_IN_USE);
+        for (Line line : listLines(0, definition.stops().size(), now)) {
+            change.quotas()
+                    .forEach(quota -> rejectIf(
+                            quota.name().equals(line.terms().quota())
+                                    && quota.withoutSeat() != line.seats().isEmpty(),
+                            Cause.QUOTA_IN_USE));
+        }
         Map<String, Quota> changed = new TreeMap<>(quotas);
         change.removedNames().forEach(changed::remove);
         change.quotas().forEach(quota -> changed.put(quota.name(), quota));

@@ -57,12 +57,13 @@ public record Rejection(
         SALES_OPEN_MISMATCH("sales_open differs from the departure's; a definition does not open or close sales"),
         DEPARTURE_CANCELLED("the departure is cancelled"),
         STOP_CANCELLED("the train's call at the first or last stop of the range is cancelled"),
-        SEAT_NOT_BOOKED("the line does not have a seat with these labels"),
+        SEAT_NOT_BOOKED("the line does not have a seat with these labels, or the request lists it twice"),
         HOLD_NOT_FOUND("the hold whose lines the booking should get does not exist"),
         QUOTA_NOT_FOUND("the departure has no such quota"),
         QUOTA_NOT_APPLICABLE("the quota is for another class, or differs in whether its tickets have seats"),
         QUOTA_EXHAUSTED("the quota has too few tickets left on a leg of the range"),
-        QUOTA_IN_USE("a quota to remove has sold or held tickets; set its limit to 0 instead"),
+        QUOTA_IN_USE(
+                "a quota with sold or held tickets cannot be removed, or change whether they have seats; set its limit to 0 instead"),
         TOO_MANY_QUOTAS("the departure would have more than 64 quotas"),
         NO_MATCHING_SEATS(
                 "too few free seats have the required properties, or are in a compartment of the requested kind"),

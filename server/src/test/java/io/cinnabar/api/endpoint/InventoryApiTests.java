@@ -187,6 +187,8 @@ class InventoryApiTests {
         client.post("/v1/bookings", sale).expectProblem(409, "quota-exhausted");
         client.post("/v1/bookings", sale.replace("saver", "Saver")).expectProblem(422, "quota-not-found");
         client.post(departure + "/quotas", "{'remove': ['saver']}").expectProblem(409, "quota-in-use");
+        client.post(departure + "/quotas", "{'set': [{'name': 'bicycle', 'limit': 3}]}")
+                .expectProblem(409, "quota-in-use");
         client.post(booking + "/cancel", "{'expected_version': 1, 'seats': [{'line_number': 1}]}")
                 .expectStatus(200);
         assertThat(client.get(departure + "/availability").expectStatus(200).findValuesAsString("free_count"))
