@@ -115,6 +115,13 @@ public final class ReplicaProcess implements AutoCloseable {
             throw new IllegalStateException("replica with dataDirectory=%s is closed".formatted(dataDirectory));
         }
         List<String> arguments = new ArrayList<>(command);
+        for (String argument : extraArguments) {
+            int index = argument.startsWith("--") ? arguments.indexOf(argument) : -1;
+            if (index >= 0) {
+                // An extra option replaces the cluster's, with its value.
+                arguments.subList(index, index + 2).clear();
+            }
+        }
         arguments.addAll(extraArguments);
         try {
             return new ProcessBuilder(arguments)

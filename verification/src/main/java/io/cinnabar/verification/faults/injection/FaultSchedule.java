@@ -39,6 +39,7 @@ public final class FaultSchedule {
         INTERRUPT_REJOIN,
         KILL_DURING_CHECKPOINT,
         TAKEOVER,
+        KILL_AFTER_ADOPTION,
         FILL_MINORITY_DISKS,
         FILL_ALL_DISKS,
         FILL_DISKS_DURING_REJOIN
@@ -69,6 +70,7 @@ public final class FaultSchedule {
     private final Random random;
     private final RejoinFaults rejoinFaults;
     private final DiskSpaceFaults diskSpaceFaults;
+    private final AdoptionFaults adoptionFaults;
     private final int maxMinoritySize;
     private final List<Fault> remainingFaults = new ArrayList<>();
 
@@ -82,6 +84,7 @@ public final class FaultSchedule {
         random = new Random(Hashes.mixBits(seed));
         rejoinFaults = new RejoinFaults(cluster, load, findings, random);
         diskSpaceFaults = new DiskSpaceFaults(cluster, load, random);
+        adoptionFaults = new AdoptionFaults(cluster, load, findings, random);
         maxMinoritySize = monitor.listReplicaIds().size() / 2;
     }
 
@@ -121,6 +124,7 @@ public final class FaultSchedule {
             case KILL_DURING_RECOVERY -> interruptRecovery(minority);
             case KILL_DURING_CHECKPOINT -> killDuringCheckpoint(minority);
             case TAKEOVER -> killBesideStandbys(random.nextInt(3) == 0 ? monitor.listReplicaIds() : minority);
+            case KILL_AFTER_ADOPTION -> adoptionFaults.killAfterAdoption(minority);
             case FILL_MINORITY_DISKS -> diskSpaceFaults.fillMinority(minority);
             case FILL_ALL_DISKS -> diskSpaceFaults.fillAll();
             case FILL_DISKS_DURING_REJOIN -> diskSpaceFaults.fillDuringRejoin(minority);
