@@ -1,6 +1,7 @@
 package io.cinnabar.benchmark.load;
 
 import io.cinnabar.benchmark.metrics.Counter;
+import io.cinnabar.benchmark.metrics.EpochClock;
 import io.cinnabar.benchmark.metrics.Interval;
 import io.cinnabar.benchmark.metrics.Latency;
 import io.cinnabar.benchmark.metrics.Timeline;
@@ -46,7 +47,8 @@ final class CommandSource extends RequestSource<PlannedCommand, Result<Receipt>>
     }
 
     void sendPreloadCommand(long intendedNanos) {
-        send(seller.planPreloadCommand(intendedNanos), intendedNanos);
+        // All commands of a burst are intended for its start, and a long preload outlasts the lifetime of their ids.
+        send(seller.planPreloadCommand(EpochClock.getNanos()), intendedNanos);
     }
 
     @Override

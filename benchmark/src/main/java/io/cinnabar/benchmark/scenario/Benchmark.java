@@ -24,6 +24,8 @@ import java.util.function.Consumer;
 
 /** The course of every run: preload, warm up, measure, verify, report. */
 public final class Benchmark {
+    private static final double MIN_LARGE_STATE_SHARE = 0.9;
+
     private static final Duration EXPIRY_DELAY = WorkloadSettings.HOLD_DURATION.plusSeconds(1);
 
     private Benchmark() {}
@@ -63,6 +65,13 @@ public final class Benchmark {
         report.putAll(measurement.fields()).putAll(verify(run));
         if (isBelowStandardState(run, leader.stateBytes())) {
             run.log("The state has fewer bytes or bookings than the standard one, so this run is invalid");
+            report.putValue(Report.VALID, false);
+        }
+
+        long requestedBytes = run.getSettings().stateBytes();
+        if (requestedBytes > WorkloadSettings.STANDARD_STATE_BYTES
+                && leader.stateBytes() < MIN_LARGE_STATE_SHARE * requestedBytes) {
+            run.log("The state has only %,d bytes, so this run is invalid; raise --trains", leader.stateBytes());
             report.putValue(Report.VALID, false);
         }
 
