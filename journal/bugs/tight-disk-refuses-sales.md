@@ -7,7 +7,7 @@
   - A collection was planned for the shortage at its marker, but began a checkpoint later, and its successor another one later.
   - One task read, copied and synced in turn. A receiver also scanned its images three times on one thread, and stopped fetching as soon as it touched its headroom.
   - Deleted files were freed at 200 MB/s, and a collection drops them faster.
-- **Fix.** The base has only images. A plan includes the details of two intervals. Up to three steps run at once, and a receiver's scans use three threads. It fetches until
+- **Fix.** The base has only images. A plan includes the details of two intervals. Up to three steps run at once, and scans use three threads. A receiver, which can discard no log, adopts its files instead of writing new details again. It fetches until
   a quarter of the headroom is left. Files are freed faster the more are waiting.
 - **What failed first.** On a disk of a few blocks, concurrent steps used the reserve up before the manifest that frees their files was stored. They now need twice the reserve. The
   receiver also did not count the batches that it had requested.

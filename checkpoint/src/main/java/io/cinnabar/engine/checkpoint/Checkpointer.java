@@ -18,8 +18,9 @@ import io.cinnabar.storage.checkpoint.DataFile;
 import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.file.StorageException;
-import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ public final class Checkpointer {
 
     /** The collection that the next checkpoint plans begins this many checkpoint intervals from now. */
     private static final int LOOKAHEAD_INTERVAL_COUNT = 2;
+
+    /** The scans that run beside the writing while headroom is in use. One takes seconds for a large state. */
+    private static final int MAX_SCAN_COUNT = 3;
 
     private static final double NANOS_PER_SECOND = 1e9;
 
@@ -205,12 +209,14 @@ public final class Checkpointer {
         private final boolean isRecountDue;
         private final TokenBucket bucket = new TokenBucket();
 
-        /** The written partitions that wait for the scan. Used by one step at a time. */
-        private final ArrayDeque<Integer> unscannedPartitions = new ArrayDeque<>();
+        /** The written partitions that wait for the scan. */
+        private final Queue<Integer> unscannedPartitions = new ConcurrentLinkedQueue<>();
 
         private @Nullable Job job;
         private long preparedNanos;
         private boolean isStepRunning;
+        private int runningScanCount;
+        private boolean areImagesWritten;
         private boolean isExpedited;
         private boolean mayYield = true;
 
@@ -294,7 +300,7 @@ public final class Checkpointer {
             MarkedState state = new MarkedState(snapshot.getPoint(), base.getImageBytes(), purgeEpoch);
             return new DetailsScan(
                     snapshot,
-                    stateMachineFactory.get(),
+                    stateMachineFactory,
                     mayScan
                             ? DetailsCollection.plan(
                                     store,
@@ -319,7 +325,13 @@ public final class Checkpointer {
         }
 
         private void startStep(Job currentJob) {
-            if (isStepRunning) {
+            startScans(currentJob);
+            if (isStepRunning || (runningScanCount > 0 && (areImagesWritten || !isHeadroomInUse()))) {
+                return;
+            }
+            if (areImagesWritten) {
+                isStepRunning = true;
+                submit(() -> commit(currentJob));
                 return;
             }
             long writingNanos = nowNanos - preparedNanos - settings.startDelay().toNanos();
@@ -333,30 +345,33 @@ public final class Checkpointer {
             long startNanos = nowNanos;
             submit(() -> {
                 int byteCount = currentJob.images.runStep(/* prefersDeltas= */ isMinimal);
-                if (currentJob.images.isFinished()) {
+                boolean isLast = currentJob.images.isFinished();
+                if (isLast && currentJob.scan.isEmpty()) {
                     return commit(currentJob);
                 }
                 return () -> {
                     if (run == this) {
                         bucket.charge(isUrgent ? 0 : byteCount + computeBackoffBytes(nowNanos - startNanos));
-                        finishStep(currentJob);
+                        isStepRunning = false;
+                        areImagesWritten = isLast;
+                        startStep(currentJob);
                     }
                 };
             });
         }
 
-        /** Scans in a task of its own, so that the time of a step measures the disk and not the scan. */
-        private void finishStep(Job currentJob) {
-            if (run != this) {
-                return;
-            }
-            if (unscannedPartitions.isEmpty()) {
-                isStepRunning = false;
-                startStep(currentJob);
-            } else {
+        /** Scans in tasks of their own, so that the time of a step measures the disk and not the scan. */
+        private void startScans(Job currentJob) {
+            while (runningScanCount < Math.min(isHeadroomInUse() ? MAX_SCAN_COUNT : 1, unscannedPartitions.size())) {
+                runningScanCount++;
                 submit(() -> {
                     scanWrittenPartitions(currentJob.scan);
-                    return () -> finishStep(currentJob);
+                    return () -> {
+                        runningScanCount--;
+                        if (run == this) {
+                            startStep(currentJob);
+                        }
+                    };
                 });
             }
         }
@@ -377,7 +392,6 @@ public final class Checkpointer {
         }
 
         private Runnable commit(Job currentJob) {
-            scanWrittenPartitions(currentJob.scan);
             if (!isMinimal) {
                 currentJob.scan.finish();
             }

@@ -6,12 +6,13 @@ import io.cinnabar.engine.details.DetailsConsumer;
 import io.cinnabar.engine.details.GarbageRecount;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.snapshot.Snapshot;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the details that a checkpoint's images refer to, for a collection, a recount, both or neither. */
+/** Lists the details that a checkpoint's images refer to, for a collection, a recount, both or neither. Thread-safe. */
 record DetailsScan(
         Snapshot snapshot,
-        StateMachine stateMachine,
+        Supplier<StateMachine> stateMachineFactory,
         @Nullable DetailsCollection collection,
         @Nullable GarbageRecount recount) {
     boolean isEmpty() {
@@ -40,7 +41,7 @@ record DetailsScan(
 
     private void listDetails(int number, DetailsConsumer consumer) {
         try (Partition scratch = new Partition(number)) {
-            snapshot.listDetails(number, stateMachine, scratch, consumer);
+            snapshot.listDetails(number, stateMachineFactory.get(), scratch, consumer);
         }
     }
 }

@@ -29,12 +29,12 @@
  *       is not paced.
  *   <li>Undo logs exceed their room by the size of the images: The running digests are abandoned, and then the
  *       checkpoint if that does not suffice.
- *   <li>Garbage has taken headroom: Checkpoints neither pause nor wait for a recovering peer. On a short disk,
- *       collection is not paced either.
+ *   <li>Garbage has taken headroom: Checkpoints scan on three threads, and neither pause nor wait for a recovering peer, and a collection that is
+ *       behind runs two steps at once. On a short disk it runs three, and is not paced.
  * </ul>
  *
  * <p>A process has at most three large writes in flight. While 4 GiB are free, the space of old files is freed at
- * about 200 MB/s, and not while a peer recovers, because freeing it at once stalls a disk that discards blocks.
+ * about 200 MB/s for each file that waits, and not while a peer recovers, because freeing it at once stalls a disk that discards blocks.
  *
  * <h2>Details in log files</h2>
  *
@@ -44,7 +44,7 @@
  *
  * <ul>
  *   <li>When: Commands average 200 bytes or more, a buffer has 1 MiB of their details, the disk allows the full log
- *       retention, and the cluster is at version 7.
+ *       retention or a transfer keeps all log anyway, and the cluster is at version 7.
  *   <li>Until when: Once a quarter of the log's retention is newer, a collection copies the live details, and the log
  *       later recycles the file. A file that is over two thirds live stays, as an ordinary file of details.
  *   <li>What protects it: The log never overwrites a file that has another name, or that a backup has open.
@@ -63,7 +63,7 @@
  *
  * <ol>
  *   <li>The next checkpoint lists the ids that its images refer to in the sparsest files, preferring old ones, whose
- *       details die more slowly.
+ *       details die more slowly. On a small disk it also makes space for the details of two more intervals.
  *   <li>Once it is stored, and no older snapshot or read is open, those details are copied to new files. The next
  *       collection may be planned meanwhile. The copying frees 1.5 bytes for each byte of new details, so it keeps up
  *       at any load.

@@ -334,6 +334,21 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
         receiveAppender = store.createDetailsAppender(/* isUrgent= */ true, store.getPurgeEpoch());
     }
 
+    /**
+     * Leaves new details in the log until {@link #finishReceiving}, however small the disk is, since no log is discarded
+     * meanwhile. The cluster must be at a version that allows it; see {@link LogAdopter#setEnabled}.
+     */
+    public void adoptWhileReceiving() {
+        setAdoptionForced(true);
+    }
+
+    private void setAdoptionForced(boolean isForced) {
+        LogAdopter current = adopter;
+        if (current != null) {
+            current.setForced(isForced);
+        }
+    }
+
     /** Returns a test for the ids of the transferred state that have not been {@linkplain #addRecords added} so far. */
     public LongPredicate createMissingFilter() {
         RunRanges ranges = new RunRanges(listRuns());
@@ -418,6 +433,7 @@ public final class FileDetailsStore implements DetailsStore, AutoCloseable {
                 receiveAppender = null;
             }
         }
+        setAdoptionForced(false);
         pendingReads.cancelAll();
     }
 

@@ -24,6 +24,7 @@ public final class LogAdopter {
     private final CheckpointStore store;
     private final Log log;
     private volatile boolean isEnabled;
+    private volatile boolean isForced;
 
     // Guarded by this.
     private @Nullable FileAppender appender;
@@ -39,11 +40,16 @@ public final class LogAdopter {
         isEnabled = isAllowed;
     }
 
+    /** Adopts even while not {@linkplain #setEnabled enabled}. The same condition on the version applies. */
+    void setForced(boolean newIsForced) {
+        isForced = newIsForced;
+    }
+
     /** Returns null unless the log has just stored the entry at {@code index}, and details may be most of its bytes. */
     @Nullable
     PayloadSearch beginSearch(long index) {
         RecentPayloads.Item item = log.getRecentPayloads().pollEntry(index);
-        if (!isEnabled || item == null || item.entry().type() != EntryType.COMMANDS) {
+        if (!(isEnabled || isForced) || item == null || item.entry().type() != EntryType.COMMANDS) {
             return null;
         }
         byte[] payload = item.entry().payload();

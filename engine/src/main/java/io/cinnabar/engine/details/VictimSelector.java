@@ -33,8 +33,8 @@ final class VictimSelector {
     /** A collection copies this fraction of the records, which bounds its marks, and a purge that of the bytes. */
     private static final int STATE_DIVISOR = 8;
 
-    /** A collection may always copy this many records, whose marks take 32 MiB. */
-    private static final int MIN_RECORD_LIMIT = 4 << 20;
+    /** A collection may always copy this many records, whose marks take 64 MiB. */
+    private static final int MIN_RECORD_LIMIT = 8 << 20;
 
     /** An adopted log file that would cost more than this to empty stays, and the log creates another. */
     private static final int MAX_RETURN_AMPLIFICATION = 2;

@@ -1,5 +1,6 @@
 package io.cinnabar.recovery.transfer;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.details.DetailsCollection;
 import io.cinnabar.engine.details.DetailsCollection.MarkedState;
 import io.cinnabar.engine.details.FileDetailsStore;
@@ -23,8 +24,11 @@ final class DeadDetailsCollector {
     /** The steps that run at once while the received details are in the headroom. */
     private static final int MAX_STEP_COUNT = 3;
 
-    /** Fetches wait once less than this fraction of the headroom is left. */
+    /** Fetches wait once less than this fraction of the headroom is left, which must last until the next collection. */
     private static final int KEPT_HEADROOM_DIVISOR = 4;
+
+    /** The log of the new details is at most this many times their size. */
+    private static final int LOG_SIZE_FACTOR = 2;
 
     private final RecoveryContext context;
     private final SnapshotFetch.Session session;
@@ -47,6 +51,9 @@ final class DeadDetailsCollector {
         this.writer = writer;
         needsRecount = details.getLiveBytes() > 0;
         nextScanNanos = context.getNanos();
+        if (context.host().getFormatVersion() >= FormatVersion.V7) {
+            details.adoptWhileReceiving();
+        }
     }
 
     boolean isTaskRunning() {
@@ -75,7 +82,9 @@ final class DeadDetailsCollector {
                     context.host().getMemoryUsage().getImageBytes(),
                     context.store().getPurgeEpoch());
             // The log and the new details grow meanwhile. Steps that prove unnecessary do not run.
-            GarbageBudget finalBudget = budget.subtractBytes(missingBytes).withExpectedBytes(missingBytes / 2);
+            GarbageBudget finalBudget = budget.subtractBytes(missingBytes)
+                    .withExpectedBytes(missingBytes / 2)
+                    .withKeptLogBytes(LOG_SIZE_FACTOR * details.getAppendedBytes());
             if (needsRecount || planCollection(state, DetailsRun::getGarbageBytes, finalBudget) != null) {
                 new Scan(state, finalBudget).start();
             }
