@@ -39,3 +39,36 @@ were saturated by other work, so checkpoints took up to 25 s, and it cannot tell
 1. With [the faster collection](bugs/tight-disk-refuses-sales.md), do five replicas with 15 GB on 25.6 GB of their own disk refuse or slow any sale?
    What limits the survivors and the receiver there: link, disk or cores?
 2. Over real links and with 8 cores for each replica, how long are the standard rejoin and that with tickets, beside the link time?
+
+## 20 GB on one machine
+
+`bench rejoin --replicas 3 --details 500 --disk-size`, on 32 quiet cores. Three disks of 31 GB fit only in memory, so they were ext4 on tmpfs. Old and new alternated; "new" is the first
+half of [the fix](bugs/tight-disk-refuses-sales.md), without the checkpoint's parallel scan and the receiver's adoption. All runs verified, and no survivor refused a sale.
+
+| State; disk, GB | Build | Serving, s | Rejoin, s | Receiver's processor, s | Survivors' worst second, % | Bytes written for a command |
+|---|---|---|---|---|---|---|
+| 4.2; 9.6, 5 million behind | Old | 2.3, 2.6 | 9.8, 10.9 | 45, 50 | 98, 98 | 1,915, 1,914 |
+| | New | 2.5, 3.1 | **4.0, 4.9** | 28, 33 | 98, 98 | 1,960, 1,876 |
+| **20.6; 31**, 24 million behind | New | 3.3 | 66 | 293 | 97.5 | 2,069 |
+| 12.7; 31: its [preload was cut short](bugs/benchmark-long-preload-rejected.md) | Old | 20 | 20 | 68 | 90 | 870 |
+
+**Roofline of that rejoin.** The receiver lacks 3.9 GB and has about 2.5 usable, while the log and new details add 155 MB/s. Its dead details are spread evenly over the preloaded files, a
+fifth of each, so a freed byte costs four written and five read. At 800 MB/s of writes it frees 200 MB/s, barely more than arrives: the time is about `2 GB / (200 - 155 MB/s)`, and not the
+4 s of the transfer itself. Adopting the log, which must stay anyway, lowers the 155 to 90. The target of 8 s would need about 1.5 GB/s of writes, or a disk on which the missing details fit.
+
+## 15 GB on five machines, again
+
+The same flags as above, with `--trains 13000`; 15.5 GB on 25.6 GB. Plain TCP from four peers gave 640 MB/s. Built with the receiver's adoption, and without the checkpoint's parallel scan.
+
+| Cycle | Serving; details received; complete, s | GB received | Survivors' worst second, % |
+|---|---|---|---|
+| Intact | 13; 29; 51 | 4.4 | 26 |
+| Empty | 62; 59; 62 | 14.3 | 11 |
+
+- Two machines lost 1.6 and 2.2 of their 8 cores to their host on average, and up to 5. Their checkpoints then took 13 to 17 s, nearly all of it the scan on one thread, and their disks filled. The other two
+  survivors never refused a sale. Each drop of the throughput that I examined began with a slowdown for disk space, since the third-best disk was one of those two.
+- **Wrong guess:** I had let the receiver fetch until its headroom was gone. With adoption, the commit frees no log, so it then filled its disk before its first collection, and skipped twice more. A quarter stays again.
+- The change feed grows until the disk is short, and only then drops events. So a disk without space for `event-retention-bytes` settles at half of its headroom, 0.7 GB above the slowdown.
+- Not tried: a higher limit of copying for old files, which hold most of the garbage at just under a fifth each. On such a disk the feed would take what that frees, and the copying would double.
+
+Three groups of six machines answer the remaining questions at once, for the same core-hours as in turn: the large state with the parallel scan, the standard rejoin, and that with tickets.

@@ -10,6 +10,6 @@
 - **Fix.** The base has only images. A plan includes the details of two intervals. Up to three steps run at once, and scans use three threads. A receiver, which can discard no log, adopts its files instead of writing new details again. It fetches until
   a quarter of the headroom is left. Files are freed faster the more are waiting.
 - **What failed first.** On a disk of a few blocks, concurrent steps used the reserve up before the manifest that frees their files was stored. They now need twice the reserve. The
-  receiver also did not count the batches that it had requested.
+  receiver also did not count the batches that it had requested, and then counted each as one chunk, although a single record can be larger.
 - **Tests.** `GarbageCollectionTests.collectionFreesFilesWhileTheNextCheckpointIsRunning`, `FileDetailsStoreTests.concurrentStepsFreeTheDetailsThatAreExpectedBeforeTheNextCollection`.
   [The runs](../large-state.md).

@@ -39,6 +39,8 @@ final class DetailsFetcher implements Fetch.Supplier {
     /** Null until the needed ids are known, and empty after the last. */
     private long @Nullable [] nextBatch;
 
+    private long nextBatchBytes;
+    private long requestedBytes;
     private long imageBytes;
     private int fetchingBatchCount;
     private int writingBatchCount;
@@ -78,8 +80,7 @@ final class DetailsFetcher implements Fetch.Supplier {
 
     /** Returns about the size of the batches that have been taken and not stored. */
     long getRequestedBytes() {
-        int batchCount = fetchingBatchCount + writingBatchCount + (nextBatch == null || nextBatch.length == 0 ? 0 : 1);
-        return (long) batchCount * context.settings().chunkBytes();
+        return requestedBytes + nextBatchBytes;
     }
 
     long getUnstoredBytes() {
@@ -95,7 +96,7 @@ final class DetailsFetcher implements Fetch.Supplier {
                 .limit(Math.min(demandedIds.size(), MAX_URGENT_COUNT))
                 .mapToLong(Long::longValue)
                 .toArray();
-        return new RecordsFetch(ids, /* isStored= */ false);
+        return new RecordsFetch(ids, /* isStored= */ false, /* batchBytes= */ 0);
     }
 
     @Override
@@ -109,13 +110,17 @@ final class DetailsFetcher implements Fetch.Supplier {
             return null;
         }
         fetchingBatchCount++;
+        requestedBytes += nextBatchBytes;
+        Fetch fetch = new RecordsFetch(ids, /* isStored= */ true, nextBatchBytes);
         nextBatch = takeBatch();
-        return new RecordsFetch(ids, /* isStored= */ true);
+        return fetch;
     }
 
     private long[] takeBatch() {
         while (true) {
+            long formerBytes = needed.getRemainingBytes();
             long[] ids = needed.takeIds(context.settings().chunkBytes());
+            nextBatchBytes = formerBytes - needed.getRemainingBytes();
             long[] liveIds = omitReleasedIds(ids);
             if (liveIds.length > 0 || ids.length == 0) {
                 return liveIds;
@@ -138,10 +143,12 @@ final class DetailsFetcher implements Fetch.Supplier {
 
     private final class RecordsFetch extends DetailsFetch {
         private final boolean isStored;
+        private final long batchBytes;
 
-        RecordsFetch(long[] ids, boolean isStored) {
+        RecordsFetch(long[] ids, boolean isStored, long batchBytes) {
             super(context, ids);
             this.isStored = isStored;
+            this.batchBytes = batchBytes;
         }
 
         @Override
@@ -177,6 +184,7 @@ final class DetailsFetcher implements Fetch.Supplier {
             }
             return () -> {
                 writingBatchCount--;
+                requestedBytes -= batchBytes;
                 storedBatchCount += isStored ? 1 : 0;
             };
         }
