@@ -41,6 +41,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [A large state on finite disks](large-state.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Sites](sites.md)
+- [Read replicas](read-replicas.md)
 
 ## Execution
 
@@ -102,6 +103,11 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [Blocked log output](blocked-output.md)
 - [Confirming a revoked token](token-revocation.md)
 - [Disruptions](disruptions.md)
+- [Search](search.md)
+- [Partial refunds and changes](partial-changes.md)
+- [Fare quotas](quotas.md)
+- [Seat properties and compartments](seat-properties.md)
+- [Retailers](retailers.md)
 - [An importer that stores facts and asks two questions](import-facts-and-questions.md)
 - [The standard workload over HTTPS](http-peak.md)
 
