@@ -1,5 +1,6 @@
 package io.cinnabar.feed;
 
+import io.cinnabar.engine.EngineRules;
 import io.cinnabar.engine.event.EntryEvents;
 import io.cinnabar.engine.event.EventStore;
 import io.cinnabar.engine.event.TransferDurability;
@@ -60,6 +61,12 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
     public void startAt(LogPoint point, Runnable progressListener) {
         transferGuard.onEngineStarted(point.index());
         writer.startAt(toCursor(point), progressListener);
+        int formatVersion = point.index() == context.replica.getCheckpointIndex()
+                ? context.replica.getCheckpointFormatVersion()
+                : context.environment.version().getCurrent();
+        if (point.index() > 0 && !EngineRules.forVersion(formatVersion).recordsEvents()) {
+            context.start.advanceTo(toCursor(point));
+        }
     }
 
     @Override
@@ -125,6 +132,7 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
         peers.tick(nowNanos);
         if (writer.isReadable()) {
             retention.tick(nowNanos, registry.isDiskSpaceLow());
+            context.start.storeIfChanged();
         }
         detectLoss();
         boolean isStateComplete = registry.isStateComplete();

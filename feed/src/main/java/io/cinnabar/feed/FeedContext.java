@@ -18,6 +18,7 @@ final class FeedContext {
     final AtomicLong droppedBytes = new AtomicLong();
 
     final LossMarker lossMarker = new LossMarker(this);
+    final FeedStart start = new FeedStart(this);
 
     /** Is set when the feed is registered. */
     @SuppressWarnings("NullAway.Init")
@@ -35,9 +36,6 @@ final class FeedContext {
     /** The end of the executed events that the files have, or have had. Null until an engine has started. */
     @Nullable
     EventCursor writtenCursor;
-
-    /** The end of the current engine's last entry whose format records no events. The feed starts there at the earliest. */
-    EventCursor unrecordedEnd = EventCursor.ORIGIN;
 
     FeedContext(ReplicaEnvironment environment, FeedSettings settings) {
         this.environment = environment;

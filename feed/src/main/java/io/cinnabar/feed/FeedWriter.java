@@ -67,10 +67,11 @@ final class FeedWriter {
                     if (CheckpointStore.isDiverged(context.environment.fileSystem())) {
                         encoder.discardEvents();
                     }
-                    return context.environment.fileSystem().listFiles().contains(LossMarker.FILE_NAME);
+                    return context.environment.fileSystem().listFiles();
                 },
-                hasLossMarker -> {
-                    if (hasLossMarker) {
+                fileNames -> {
+                    context.start.load(fileNames);
+                    if (fileNames.contains(LossMarker.FILE_NAME)) {
                         context.lossMarker.onFileFound();
                     }
                     isLoaded = true;
@@ -95,7 +96,7 @@ final class FeedWriter {
         progressListener = newProgressListener;
         generation++;
         appendedCursor = cursor;
-        context.unrecordedEnd = EventCursor.ORIGIN;
+        context.start.discardIfContradicted(cursor);
         context.writtenCursor = null;
         demandedIndex = cursor.index();
         demandedDurableIndex = cursor.index();
@@ -106,8 +107,9 @@ final class FeedWriter {
     void appendEntry(long logTime, EntryEvents events) {
         AppliedEntry entry = new AppliedEntry(appendedCursor, logTime, events);
         appendedCursor = entry.getEnd();
+        context.start.discardIfContradicted(appendedCursor);
         if (!events.isRecorded()) {
-            context.unrecordedEnd = appendedCursor;
+            context.start.advanceTo(appendedCursor);
         }
         if (generation != divergedGeneration) {
             queuedEntries.add(entry);

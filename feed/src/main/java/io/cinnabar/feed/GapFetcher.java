@@ -118,7 +118,7 @@ final class GapFetcher {
     private @Nullable EventCursor findGapEnd(Predicate<EventCursor> filter) {
         for (EventCursor cursor = context.writtenCursor; cursor != null; ) {
             EventCursor gapEnd = context.files.findContiguousStart(cursor);
-            if (!context.unrecordedEnd.isBefore(gapEnd) || !retention.keepsEventsBefore(gapEnd)) {
+            if (!context.start.getCursor().isBefore(gapEnd) || !retention.keepsEventsBefore(gapEnd)) {
                 break;
             }
             if (filter.test(gapEnd)) {

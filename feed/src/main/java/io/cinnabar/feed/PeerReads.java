@@ -4,6 +4,7 @@ import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.Topology;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.events.EventBlock;
+import io.cinnabar.protocol.events.EventCursor;
 import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.protocol.events.EventReadResult;
 import io.cinnabar.protocol.events.EventReadResult.Status;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * EVENT_REQUEST   i64 request id, the body of an {@link EventRead}; on the control lane
- * EVENT_RESPONSE  i64 request id, u8 {@link Absence}, an {@link EventReadResult}; on a bulk lane unless it is small
+ * EVENT_RESPONSE  i64 request id, u8 {@link Absence}, the {@link FeedStart}, an {@link EventReadResult};
+ *                 on a bulk lane unless it is small
  * </pre>
  */
 final class PeerReads {
@@ -117,8 +119,12 @@ final class PeerReads {
         router.registerDecoder(PeerMessageType.EVENT_RESPONSE, (_, body) -> {
             long requestId = body.readLong();
             Absence absence = body.readEnum(ABSENCES);
+            EventCursor feedStart = EventCursor.read(body);
             EventReadResult result = EventReadResult.read(body);
-            return () -> handleResponse(requestId, absence, result);
+            return () -> {
+                context.start.advanceTo(feedStart);
+                handleResponse(requestId, absence, result);
+            };
         });
     }
 
@@ -198,14 +204,13 @@ final class PeerReads {
 
     private void sendResponse(int peerId, long requestId, Absence absence, EventReadResult result) {
         int blockBytes = result.block().getEncodedLength();
-        ByteWriter message = new ByteWriter(4 + Long.BYTES + blockBytes);
+        ByteWriter message = new ByteWriter(4 + Long.BYTES + EventCursor.ENCODED_BYTES + blockBytes);
         boolean isBulk = blockBytes > MAX_CONTROL_BYTES;
         if (isBulk) {
             message.writeByte(PeerMessageRouter.ROUTED_BULK_MARKER);
         }
-        result.write(message.writeEnum(PeerMessageType.EVENT_RESPONSE)
-                .writeLong(requestId)
-                .writeEnum(absence));
+        message.writeEnum(PeerMessageType.EVENT_RESPONSE).writeLong(requestId).writeEnum(absence);
+        result.write(context.start.getCursor().write(message));
         if (isBulk) {
             environment.transport().sendBulk(peerId, 0, message.finish());
         } else {

@@ -90,6 +90,10 @@ public final class ReplicaRegistry {
         return state.getCheckpointIndex();
     }
 
+    public int getCheckpointFormatVersion() {
+        return state.getCheckpointFormatVersion();
+    }
+
     /** Returns whether what can be fetched again, or has expired early, must give up its space. */
     public boolean isDiskSpaceLow() {
         return lowSpaceCheck.getAsBoolean();

@@ -130,6 +130,12 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         return store.getPoint().index();
     }
 
+    public int getCheckpointFormatVersion() {
+        try (Checkpoint stored = store.acquire()) {
+            return stored.getFormatVersion();
+        }
+    }
+
     public Engine getEngine() {
         return engine;
     }

@@ -2,6 +2,7 @@ package io.cinnabar.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.events.EventCursor;
 import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.protocol.events.EventReadResult;
@@ -9,6 +10,7 @@ import io.cinnabar.protocol.events.EventReadResult.Status;
 import io.cinnabar.protocol.inventory.InventoryEvent;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.verification.simulation.check.Counter;
+import io.cinnabar.verification.simulation.client.ProgressChecker;
 import io.cinnabar.verification.simulation.client.SimulatedConsumer;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.fault.Divergence;
@@ -121,6 +123,33 @@ class FeedScenarioTests {
             scenario.checkProgress();
             deleteEventsOfOthers(scenario, replaced);
             checkWholeFeed(scenario, List.of(replaced));
+        }
+    }
+
+    @Test
+    void aReplacedDiskDoesNotWaitForEventsThatPrecedeTheUpgrade() {
+        try (Scenario scenario = Scenario.createWithOldRelease(
+                3, new TestProfile().setRetentionKib(64).setRoute(RouteChoice.TRANSFER))) {
+            for (SimulatedMachine machine : scenario.getMachines()) {
+                machine.kill();
+                machine.setRelease(SoftwareVersion.FORMAT_VERSIONS);
+            }
+            scenario.startAll();
+            scenario.checkProgress();
+            scenario.discardLogPrefix();
+            scenario.stopLoad();
+            scenario.getMachines().forEach(SimulatedMachine::losePower);
+            scenario.startAll();
+            scenario.checkProgress();
+            SimulatedMachine source = scenario.getLeader();
+            List<SimulatedMachine> followers = scenario.listFollowers();
+            SimulatedMachine replaced = followers.getFirst();
+
+            replaceDisk(replaced);
+            scenario.waitUntil(() -> replaced.getStatus().isVoting());
+            followers.getLast().kill();
+
+            ProgressChecker.checkProgress(scenario.cluster, List.of(source, replaced));
         }
     }
 

@@ -4,6 +4,8 @@ import static io.cinnabar.verification.simulation.cluster.EventQueue.MILLISECOND
 import static io.cinnabar.verification.simulation.cluster.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.protocol.SoftwareVersion;
+import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingId;
@@ -23,6 +25,7 @@ import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulatedNetwork;
 import io.cinnabar.verification.simulation.cluster.SimulationContext;
+import io.cinnabar.verification.simulation.fault.RollingUpgrade;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -56,14 +59,24 @@ final class Scenario implements AutoCloseable {
         return new Scenario(profile, replicaCount, 1, SimulatedCluster::enableReaders);
     }
 
+    /** Returns a cluster that runs {@link RollingUpgrade#OLD_RELEASE}. */
+    static Scenario createWithOldRelease(int replicaCount, TestProfile profile) {
+        return new Scenario(profile, replicaCount, 1, RollingUpgrade.OLD_RELEASE, _ -> {});
+    }
+
     /** {@code networkSetup} precedes the first start. */
     Scenario(int replicaCount, TestProfile profile, long seed, Consumer<SimulatedNetwork> networkSetup) {
         this(profile, replicaCount, seed, created -> networkSetup.accept(created.getNetwork()));
     }
 
     private Scenario(TestProfile profile, int replicaCount, long seed, Consumer<SimulatedCluster> setup) {
+        this(profile, replicaCount, seed, SoftwareVersion.FORMAT_VERSIONS, setup);
+    }
+
+    private Scenario(
+            TestProfile profile, int replicaCount, long seed, VersionRange release, Consumer<SimulatedCluster> setup) {
         context = SimulationContext.create(seed, null);
-        cluster = new SimulatedCluster(context, replicaCount, profile::build);
+        cluster = new SimulatedCluster(context, replicaCount, profile::build, release);
         network = cluster.getNetwork();
         setup.accept(cluster);
         startAll();
