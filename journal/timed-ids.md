@@ -55,15 +55,25 @@ right: 24 million within their window, and the others up to 179 days late. The s
 
 Allocated memory follows each partition's high-water mark, and rose by 4 MB in the last 100 million commands.
 
-## What still grows
+## Pools of booking slots
 
-A departure's pool of booking slots keeps its high-water mark, and under the standard workload its bookings follow a random walk. So
-the state grows with the square root of time, up to the trains' capacity. This is the standard workload at a fortieth of its trains,
+A departure's pool of booking slots kept its high-water mark, and under the standard workload its bookings follow a random walk. So
+the state grew with the square root of time, up to the trains' capacity. This is the standard workload at a fortieth of its trains,
 bookings and rate, on the engine alone, in one run:
 
 | Minutes | 5 to 10 | 10 to 20 | 20 to 30 | 30 to 45 |
 |---|---|---|---|---|
 | Bytes for each command | 0.49 | 0.24 | 0.16 | 0.12 |
 
-So a soak of 30 minutes misses the target of 0.1. By the square root, a day at the peak adds at most 1 GB. Compacting sparse pools in
-sweeps would end it. It was not built, because it rewrites every line of a departure, which a rejoin then moves: an estimated 8% more.
+So a soak of 30 minutes missed the target of 0.1. A sweep now frees a pool's emptiest pages while it has a page more than its used slots,
+4 spare ones and a 64th (`PoolCompaction`). Rewriting a whole departure would dirty every line, so only the slots of those pages move, and the
+free list is linked again. A page stays while a queue of holds has an entry for it, even a stale one, since polling reads that slot.
+
+The same workload for 30 minutes of log time, with a sweep every 30 s, on the engine alone, seeds 1 to 3:
+
+| | Bytes for each command, in the last third | State at the end, MB |
+|---|---|---|
+| Before | 0.155, 0.174, 0.170 | 56.0, 56.0, 56.0 |
+| After | 0.012, 0.043, 0.032 | 53.1, 53.2, 53.2 |
+
+The time that it adds to a sweep and the lines that it adds to a rejoin were not measured, nor was `bench soak` run with processes.

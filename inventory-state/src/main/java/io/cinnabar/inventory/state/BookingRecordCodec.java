@@ -78,6 +78,11 @@ final class BookingRecordCodec {
         return isExtended(body) ? (int) (body >>> Integer.SIZE) : Image.NULL;
     }
 
+    /** Requires an extended share. */
+    static void setExtension(Image image, int share, int extension) {
+        image.putInt(share + SlotPool.BODY_OFFSET + Integer.BYTES, extension);
+    }
+
     /** Requires a purchased share. */
     static long getDetailsId(Image image, int share) {
         if (AttributedShare.isAttributed(getBody(image, share))) {

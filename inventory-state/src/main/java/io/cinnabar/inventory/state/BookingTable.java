@@ -197,6 +197,28 @@ public final class BookingTable {
         }
     }
 
+    /** Frees the pages that the shares no longer need. Purchased shares may move. */
+    void compactPool() {
+        Image image = departure.image;
+        if (!departure.rules.compactsBookingPools()
+                || PoolCompaction.countSurplusPages(image, getPool()) == 0
+                || image.isExhausted(departure.rules.engine())) {
+            return;
+        }
+        PoolCompaction compaction = new PoolCompaction(image, getPool());
+        // A stale entry still reads its slot.
+        expiryQueue.forEachEntry(compaction::pinSlot);
+        discardQueue.forEachEntry(compaction::pinSlot);
+        index.wrap(departure.getSegment());
+        compaction.freeSurplusPages((oldHead, newHead) -> {
+            if (index.exists()) {
+                long hash = SlotPool.hashId(image, newHead);
+                index.remove(hash, oldHead);
+                index.add(hash, newHead);
+            }
+        });
+    }
+
     /** Makes the matrix report the seats of the holds that expire up to {@code time} as free. It writes no state. */
     public void ignoreHolds(long time) {
         expiryQueue.forEachDue(time, seatIgnorer);

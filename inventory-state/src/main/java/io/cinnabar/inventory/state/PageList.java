@@ -1,9 +1,10 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.image.Image;
+import java.util.function.IntPredicate;
 
 /**
- * A growing list of pages, which never move. A field of the owner has the offset of the list's block: an i32 count, then
+ * A list of pages, which never move. A field of the owner has the offset of the list's block: an i32 count, then
  * the i32 offset of each page.
  */
 final class PageList {
@@ -42,6 +43,27 @@ final class PageList {
         image.putInt(list + (1 + count) * Integer.BYTES, page);
         image.putInt(list, count + 1);
         return page;
+    }
+
+    /** Frees the pages whose offsets satisfy {@code isRemoved}, and puts the last ones in their positions. One must stay. */
+    static void removePages(Image image, int field, IntPredicate isRemoved) {
+        int oldCount = getCount(image, field);
+        int count = oldCount;
+        for (int pageIndex = oldCount - 1; pageIndex >= 0; pageIndex--) {
+            int page = getPage(image, field, pageIndex);
+            if (isRemoved.test(page)) {
+                image.free(page, PAGE_BYTES);
+                image.putInt(locatePage(image, field, pageIndex), getPage(image, field, --count));
+            }
+        }
+        int list = image.getInt(field);
+        image.putInt(list, count);
+        if (getListBytes(count) < getListBytes(oldCount)) {
+            int newList = image.allocate(getListBytes(count));
+            image.moveBytes(list, newList, getListBytes(count));
+            image.free(list, getListBytes(oldCount));
+            image.putInt(field, newList);
+        }
     }
 
     static void clear(Image image, int field) {

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
  * @param findsFormerResults a keyed request adopts the result that release 0.1 stored for its command
  * @param recordsRequestKeys every accepted request with a caller's key leaves a record with its whole fingerprint
  * @param hasTimetableRevisions a partition has a revision that follows its definitions
+ * @param compactsBookingPools a sweep frees the pages that a departure's bookings no longer need
  */
 public record Rules(
         EngineRules engine,
@@ -53,7 +54,8 @@ public record Rules(
         boolean hasAcceptanceMarkers,
         boolean findsFormerResults,
         boolean recordsRequestKeys,
-        boolean hasTimetableRevisions) {
+        boolean hasTimetableRevisions,
+        boolean compactsBookingPools) {
     private static final Rules[] BY_VERSION = IntStream.rangeClosed(FormatVersion.V1, FormatVersion.CURRENT)
             .mapToObj(Rules::resolveRules)
             .toArray(Rules[]::new);
@@ -89,6 +91,7 @@ public record Rules(
                 /* hasAcceptanceMarkers= */ version == FormatVersion.V6,
                 /* findsFormerResults= */ version <= FormatVersion.V6,
                 /* recordsRequestKeys= */ version >= FormatVersion.V7,
-                /* hasTimetableRevisions= */ version >= FormatVersion.V7);
+                /* hasTimetableRevisions= */ version >= FormatVersion.V7,
+                /* compactsBookingPools= */ version >= FormatVersion.V7);
     }
 }

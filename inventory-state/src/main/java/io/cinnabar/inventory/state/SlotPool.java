@@ -6,7 +6,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
- * Slots of 32 bytes in a {@link PageList}, identified by their offset. A record is a head slot, which never moves, and
+ * Slots of 32 bytes in a {@link PageList}, identified by their offset. A record is a head slot, which only a {@link PoolCompaction} moves, and
  * optionally a chain of extension slots. The owner has three i32 fields for the pool: the first free slot, the number
  * of slots in use, and the page list. The pages are freed with the last slot.
  *
@@ -26,7 +26,7 @@ final class SlotPool {
 
     private static final int LINK_OFFSET = 28;
     private static final int WORDS_PER_EXTENSION = LINK_OFFSET / Integer.BYTES;
-    private static final int SLOTS_PER_PAGE = PageList.PAGE_BYTES / SLOT_BYTES;
+    static final int SLOTS_PER_PAGE = PageList.PAGE_BYTES / SLOT_BYTES;
     private static final int LISTED_SLOT_COUNT = 16 * SLOTS_PER_PAGE;
     private static final int COUNT_OFFSET = 4;
     private static final int PAGES_OFFSET = 8;
@@ -159,6 +159,12 @@ final class SlotPool {
         setFields(image, pool, Image.NULL, 0);
     }
 
+    /** Frees pages that have no slot in use. {@code firstFreeSlot} starts a list of all unused slots of the others. */
+    static void removePages(Image image, int pool, IntPredicate isRemoved, int firstFreeSlot) {
+        PageList.removePages(image, pool + PAGES_OFFSET, isRemoved);
+        setFields(image, pool, firstFreeSlot, getUsedCount(image, pool));
+    }
+
     /** Stores the first {@code wordCount} words in a chain of extensions, and returns its first slot. */
     static int writeExtensions(Image image, int pool, int[] words, int wordCount) {
         int next = Image.NULL;
@@ -219,11 +225,11 @@ final class SlotPool {
         image.putLong(pool, (long) usedCount << Integer.SIZE | firstFreeSlot);
     }
 
-    private static int getLink(Image image, int slot) {
+    static int getLink(Image image, int slot) {
         return image.getInt(slot + LINK_OFFSET) << SLOT_SHIFT;
     }
 
-    private static void setLink(Image image, int slot, int next) {
+    static void setLink(Image image, int slot, int next) {
         image.putInt(slot + LINK_OFFSET, next >>> SLOT_SHIFT);
     }
 }

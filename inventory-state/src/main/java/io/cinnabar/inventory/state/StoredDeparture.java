@@ -250,6 +250,7 @@ public final class StoredDeparture {
     public void sweep(ExecutionContext context) {
         if (exists()) {
             bookings.expireHolds();
+            bookings.compactPool();
             forwards.sweep();
             return;
         }

@@ -191,6 +191,19 @@ final class TimeQueue {
         }
     }
 
+    /** Passes the slot of each entry, including the stale ones. */
+    void forEachEntry(IntConsumer consumer) {
+        Image image = departure.image;
+        int block = getBlock();
+        if (block != Image.NULL) {
+            for (int index = 0; index < image.getInt(block); index++) {
+                consumer.accept(getSlot(image.getLong(locateEntry(block, index))));
+            }
+        } else if (getInlineSlot(image, getFields()) != Image.NULL) {
+            consumer.accept(getInlineSlot(image, getFields()));
+        }
+    }
+
     void clear() {
         int block = getBlock();
         if (block != Image.NULL) {
