@@ -2,8 +2,8 @@
  * Two processes with the replica id CLONED during one change of membership. The property is that of fence.pml: the two
  * never complete disjoint quorums. That model orders competing claims, so this one has only the clone's claim.
  *
- * A log is reduced to its last membership entry, its stage. Elections are single steps, and truncate nothing. A message
- * carries its sender's table of claims.
+ * A disk is reduced to the stage of its membership, and elections are single steps. A message carries its sender's
+ * membership and table of claims.
  */
 #include "quorums.pml"
 
@@ -33,9 +33,8 @@ byte stage[N + 1];
 byte knowsClaim, storesClaim; /* sets of original processes */
 mtype cloneDisk = ABSENT;
 byte answers;                 /* the peers that have answered the clone's probe, or acknowledged its INCARNATION entry */
-byte probeStage;
 byte leader;
-byte acknowledgements;        /* of the leader's last membership entry, by replica id */
+byte acknowledgements;        /* of the leader's membership, by replica id */
 byte restartCount, electionCount;
 
 /* The choices of one step. They are 0 between steps. */
@@ -45,9 +44,9 @@ bool isCloneChosen;
 hidden int i, first, second, member, latestStage, isPossible, isFirstPossible;
 
 #ifdef COPY_AWAITS_OUTGOING_SIDE
-#define PROBED_VOTERS VOTERS(OUTGOING_SIDE(SIDES(probeStage)))
+#define PROBED_VOTERS VOTERS(OUTGOING_SIDE(SIDES(stage[CLONE])))
 #else
-#define PROBED_VOTERS VOTERS(SIDES(probeStage))
+#define PROBED_VOTERS VOTERS(SIDES(stage[CLONE]))
 #endif
 #define CLONE_COUNTS (cloneDisk == INTACT || (cloneDisk == COPY && CONTAINS(answers | BIT(CLONED), PROBED_VOTERS)))
 #define ORIGINAL_COUNTS (!HAS(knowsClaim, CLONED))
@@ -71,16 +70,16 @@ hidden int i, first, second, member, latestStage, isPossible, isFirstPossible;
 #else
 #define MAY_SEND(p) HAS_STORED_TABLE(p)
 #endif
-#ifdef APPEND_BEFORE_STORE
-#define MAY_WRITE_LOG(p) true
+#ifdef MEMBERSHIP_BEFORE_STORE
+#define MAY_STORE_MEMBERSHIP(p) true
 #else
-#define MAY_WRITE_LOG(p) MAY_SEND(p)
+#define MAY_STORE_MEMBERSHIP(p) MAY_SEND(p)
 #endif
 #define MAY_DELIVER(p, q) (ARE_CONNECTED(p, q) && MAY_SEND(p) && HAS_MERGED_TABLE(q, p) && HAS_MERGED_TABLE(p, q))
 
 inline setStage(p, newStage) {
-    stage[p] = newStage;
-    probeStage = (p == CLONE && cloneDisk == COPY && newStage > probeStage -> newStage : probeStage)
+    answers = (p == CLONE && cloneDisk == COPY && CLONE_COUNTS -> 0 : answers);
+    stage[p] = newStage
 }
 
 /* Sets isPossible to whether `voters` are a quorum of their latest membership, with `process` as replica CLONED. */
@@ -109,7 +108,7 @@ inline checkQuorums() {
 
 inline startClone(disk, initialStage) {
     printf("%d starts with stage=%d isCopy=%d\n", CLONE, initialStage, disk == COPY);
-    cloneDisk = disk; stage[CLONE] = initialStage; probeStage = initialStage
+    cloneDisk = disk; stage[CLONE] = initialStage
 }
 
 inline elect(c) {
@@ -133,13 +132,6 @@ inline elect(c) {
     chosenVoters = 0; isCloneChosen = false
 }
 
-/* A peer may know only of the commit of the predecessor of its last membership. */
-#ifdef PROBE_OF_COMMITTED_MEMBERSHIP
-#define REPORTED_STAGE(p) (stage[p] - 1)
-#else
-#define REPORTED_STAGE(p) stage[p]
-#endif
-
 proctype Link(byte self; byte peer) {
 end:
     do
@@ -149,8 +141,8 @@ end:
         knowsClaim = knowsClaim | BIT(peer)
     }
     :: d_step {
-        self == leader && MAY_DELIVER(self, peer) && stage[peer] < stage[self] && MAY_WRITE_LOG(peer) ->
-        printf("%d appends stage=%d\n", peer, stage[self]);
+        MAY_DELIVER(self, peer) && stage[peer] < stage[self] && MAY_STORE_MEMBERSHIP(peer) ->
+        printf("%d adopts stage=%d\n", peer, stage[self]);
         setStage(peer, stage[self])
     }
     :: d_step {
@@ -162,8 +154,13 @@ end:
     :: d_step {
         peer == CLONE && cloneDisk == COPY && MAY_DELIVER(self, peer) && !HAS(answers, self) ->
         printf("%d answers the probe\n", self);
-        answers = answers | BIT(self);
-        probeStage = (stage[self] > probeStage -> REPORTED_STAGE(self) : probeStage)
+#ifndef PROBE_WITHOUT_MEMBERSHIP
+        if
+        :: stage[self] > stage[CLONE] -> setStage(CLONE, stage[self])
+        :: else
+        fi;
+#endif
+        answers = answers | BIT(self)
     }
     od
 }
@@ -172,7 +169,7 @@ proctype Process(byte self) {
 end:
     do
     :: d_step {
-        self == leader && IS_RUNNING(self) && MAY_WRITE_LOG(self) && stage[self] < FINAL &&
+        self == leader && IS_RUNNING(self) && MAY_STORE_MEMBERSHIP(self) && stage[self] < FINAL &&
             IS_QUORUM(acknowledgements, SIDES(stage[self])) ->
         printf("%d begins stage=%d\n", self, stage[self] + 1);
         stage[self]++; acknowledgements = BIT(ID(self))
@@ -205,7 +202,7 @@ end:
         ((cloneDisk == STALE && IS_QUORUM(answers, SIDES(stage[leader]))) || (cloneDisk == COPY && CLONE_COUNTS)) &&
             stage[CLONE] == stage[leader] && MAY_DELIVER(leader, CLONE) ->
         printf("%d is confirmed\n", CLONE);
-        cloneDisk = INTACT; answers = 0; probeStage = 0
+        cloneDisk = INTACT; answers = 0
     }
     :: d_step { CLONE_COUNTS && ORIGINAL_COUNTS -> checkQuorums() }
     od

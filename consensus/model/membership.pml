@@ -1,12 +1,13 @@
 /*
- * A design for changes of membership: learners and joint consensus, with the rules of restart.pml and gaps.pml for
- * gaps, skip points and old and empty disks. journal/membership.md states the rules. Run it with ./check.
+ * Changes of membership, with the rules of restart.pml and gaps.pml for gaps, skip points and old and empty disks. The
+ * package-info.java of consensus states the rules. Run it with ./check.
  *
- * Checked: a term has at most one leader, and a leader holds every entry committed in an earlier term. Every intact
- * quorum can elect a leader, and includes a replica that can close each of its gaps.
+ * Checked: a term has at most one leader, and a leader holds every entry committed in an earlier term. Intact replicas
+ * that are a quorum of their newest membership know the established one, and include one that can close each gap.
  *
- * It shares the abstractions of restart.pml. In addition, the learners are already committed, and may be promoted
- * however far they lag. Not modelled: unsynced log writes, reads, adopted suffixes and forced votes.
+ * It shares the abstractions of restart.pml. It omits the phases LEARNING and LEAVING, whose quorums are those of a stable
+ * membership, and promotes a learner however far it lags. Not modelled: unsynced log writes, reads, adopted suffixes and
+ * forced votes.
  */
 #include "quorums.pml"
 
@@ -15,9 +16,6 @@
 #endif
 #ifndef MAX_TERM
 #define MAX_TERM (ELECTIONS + 1) /* at most 3 */
-#endif
-#ifndef CHANGES
-#define CHANGES 2 /* joint, final and aborting entries */
 #endif
 #ifndef APPENDS
 #define APPENDS 0 /* other entries beside the first of each term, including INCARNATION entries */
@@ -30,6 +28,9 @@
 #endif
 #ifndef CRASHES
 #define CRASHES 0 /* restarts with an intact disk */
+#endif
+#ifndef GOSSIP
+#define GOSSIP 0 /* 1: any replica may announce its membership at any time, not only just before a peer campaigns */
 #endif
 #ifndef PARTIAL
 #define PARTIAL 0 /* 1: a leader may send its log without the last entry */
@@ -54,7 +55,7 @@
 
 #define NOBODY N
 
-/* A log is a set of entries, as in restart.pml. Entry 0 holds the initial membership. */
+/* A log is a set of entries, as in restart.pml. */
 #define TERM_BITS 5
 #define FIRST_INDEX(t) (((t) - 1) * TERM_BITS)
 #define ENTRIES_OF(log, t) ((log) >> FIRST_INDEX(t))
@@ -62,19 +63,21 @@
 
 mtype = { FOLLOWER, CANDIDATE, LEADER, PROBING, STALE, COPY, UNCONFIRMED, UNCONFIRMED_COPY, CONFIRMED, ERASED };
 
-/* By entry, the membership that it records, or 0; and the membership entry that precedes it. */
-byte entrySides[MAX_TERM * TERM_BITS], previousEntry[MAX_TERM * TERM_BITS];
-short membershipEntries = 1;
+/* A membership is the term that stamped it and a stage: OLD, OLD with NEW, NEW, NEW with NEXT, or NEXT. */
+#define MEMBERSHIP_ID(t, stage) ((t) * 8 + (stage))
+#define INITIAL_MEMBERSHIP MEMBERSHIP_ID(1, 0)
+#define STAMP(m) ((m) / 8)
+#define STAGE(m) ((m) % 8)
+#define SIDES_OF(m) (BIT(STAGE(m) / 2) | BIT((STAGE(m) + 1) / 2))
+#define LAST_STAGE (NEXT == 0 -> 2 : 4)
 
 /* On disk. */
 byte term[N] = 1;
 byte votedFor[N] = NOBODY;
 short log[N] = 1;
 short gap[N];
-byte membership[N];      /* the entry whose membership is in effect */
-byte storedEntry[N];     /* a committed membership entry that the metadata holds and the log lacks, or 0 */
-short unseenEntries[N];  /* entries whose memberships a weakened rule has missed */
-byte witnesses[N];       /* the peers that store a counter above that of the replica's initial disk */
+byte membership[N] = INITIAL_MEMBERSHIP;
+byte witnesses[N]; /* the peers that store a counter above that of the replica's initial disk */
 
 /* In memory; STALE and COPY also survive a restart. */
 mtype role[N] = FOLLOWER;
@@ -90,29 +93,30 @@ bool isRefusedByVoter[N], hasChangedEpoch[N];
 #define SLOT(t, p) (((t) - 1) * N + (p))
 byte acknowledged[MAX_TERM * N], gapFree[MAX_TERM * N];
 short skipPoint[MAX_TERM + 1];
+byte membershipEntry[MAX_TERM + 1]; /* the entry that the leader appended when it stamped its membership */
 byte exchangedCounters; /* the learners that have exchanged counters with the other replicas */
 
 /* History and bounds, which no rule reads, except that a leader knows what it has committed. */
 short electedLog[MAX_TERM + 1], committedLog[MAX_TERM + 1];
-byte committedEntry; /* the last committed membership entry */
+int createdMemberships = BIT(INITIAL_MEMBERSHIP);
+byte established = INITIAL_MEMBERSHIP;
 byte lostData;       /* replicas that lost data and are not confirmed yet */
 byte recentImages, agedImages; /* those among them that cannot tell */
 byte intactProbeAnswers[N], intactVoteAnswers[N];
 bool hasRolledBackVote[N];
-byte electionCount, changeCount, appendCount, skipCount, fetchCount, crashCount, diskFaultCount;
+byte electionCount, appendCount, skipCount, fetchCount, crashCount, diskFaultCount;
 
 /* The choices of one step. They are 0 between steps. */
-byte chosenTerm, chosenEntry;
+byte chosenTerm, chosenEntry, chosenMembership;
 
-hidden int reportedEntry;
-hidden int i, j, entry, lastEntry, holders, gapFreeHolders, sentLog, newSides, requiredSides, survivors, isPossible;
+hidden int i, entry, lastEntry, holders, gapFreeHolders, sentLog, newest, requiredSides, survivors, isPossible;
 
-#define SIDES(p) entrySides[membership[p]]
+#define SIDES(p) SIDES_OF(membership[p])
 #define IS_VOTING(p) (state[p] == UNCONFIRMED || state[p] == UNCONFIRMED_COPY || state[p] == CONFIRMED)
-#define IS_CURRENT(p) (membership[p] >= committedEntry)
+#define IS_CURRENT(p) (membership[p] >= established)
 
-/* The voters of the sides that precede the committed membership, and of no other side. */
-#define EARLIER_SIDES (OUTGOING_SIDE(entrySides[committedEntry]) - 1)
+/* The voters of the sides that precede the established membership, and of no other side. */
+#define EARLIER_SIDES (OUTGOING_SIDE(SIDES_OF(established)) - 1)
 #define REMOVED (ALL & ~VOTERS(7 & ~EARLIER_SIDES))
 
 /* By byte value, its highest bit. Constant after init. */
@@ -123,27 +127,10 @@ inline findLastEntry(entries) {
     lastEntry = (lastEntry >> 8 != 0 -> 8 + highestBits[lastEntry >> 8] : highestBits[lastEntry])
 }
 
-#define findLastMembership(entries) findLastEntry((entries) & membershipEntries)
-
 inline setState(p, newState) {
     state[p] = newState;
     probeAnswers[p] = (state[p] == PROBING || state[p] == COPY -> BIT(p) : 0);
     intactProbeAnswers[p] = 0
-}
-
-/* A membership takes effect when it is appended. That of the metadata applies until the log holds its entry. */
-inline updateMembership(p) {
-    findLastMembership(log[p] & ~unseenEntries[p]);
-    storedEntry[p] = (HAS(log[p], storedEntry[p]) -> 0 : storedEntry[p]);
-    lastEntry = (storedEntry[p] != 0 -> storedEntry[p] : lastEntry);
-#ifdef TRUNCATION_KEEPS_MEMBERSHIP
-    lastEntry = (membership[p] > lastEntry -> membership[p] : lastEntry);
-#endif
-    if
-    :: lastEntry != membership[p] && state[p] == UNCONFIRMED_COPY && role[p] != LEADER -> setState(p, COPY)
-    :: else
-    fi;
-    membership[p] = lastEntry
 }
 
 inline leaveRole(p) {
@@ -159,6 +146,26 @@ inline leaveRole(p) {
 inline observeTerm(p, newTerm) {
     if
     :: newTerm > term[p] -> leaveRole(p); term[p] = newTerm; votedFor[p] = NOBODY; joinLog[p] = 0
+    :: else
+    fi
+}
+
+#ifdef ORDER_BY_STAGE
+#define IS_NEWER(first, second) (STAGE(first) > STAGE(second))
+#else
+#define IS_NEWER(first, second) ((first) > (second))
+#endif
+
+/* Every message carries its sender's membership. A candidate gives its election up, and a leader keeps its own. */
+inline observeMembership(p, sender) {
+    if
+    :: IS_NEWER(membership[sender], membership[p]) && role[p] != LEADER ->
+        leaveRole(p);
+        membership[p] = membership[sender];
+        if
+        :: state[p] == UNCONFIRMED_COPY -> setState(p, COPY)
+        :: else
+        fi
     :: else
     fi
 }
@@ -180,20 +187,23 @@ inline confirm(p) {
 
 /*
  * The one assumption: if a probe or an election relies on a RECENT_IMAGE, a majority of replicas that have lost no data
- * answers within the grace period, as far as they are asked. That holds for each side of the committed membership, and
- * of the membership of every intact disk that is not erased.
+ * answers within the grace period, as far as they are asked. That holds for each side of the established membership, and
+ * of the membership that an intact disk has now, or had when it answered.
  */
 #if defined(LAGGING_DISK_RUNS)
 #define IS_IN_ASSUMPTION(p) (IS_CURRENT(p) || HAS(REMOVED, p))
 #elif defined(REMOVED_DISK_RUNS)
 #define IS_IN_ASSUMPTION(p) (!HAS(REMOVED, p))
-#elif defined(JOINT_DISK_RUNS)
-#define IS_IN_ASSUMPTION(p) (IS_CURRENT(p) || (SIDES(p) & entrySides[committedEntry]) == 0)
 #else
 #define IS_IN_ASSUMPTION(p) true
 #endif
-inline evaluateGracePeriod(reliesOnRollback, intactAnswers, asked) {
-    requiredSides = entrySides[committedEntry];
+#if defined(LAGGING_DISK_RUNS) || defined(REMOVED_DISK_RUNS) || defined(ANSWER_TIME_IGNORED)
+#define ANSWERED_SIDES(p) 0
+#else
+#define ANSWERED_SIDES(p) SIDES(p) /* the newest among the answers */
+#endif
+inline evaluateGracePeriod(reliesOnRollback, intactAnswers, asked, answeredSides) {
+    requiredSides = SIDES_OF(established) | answeredSides;
     for (i : 0 .. N - 1) {
         requiredSides = requiredSides | (state[i] != ERASED && !HAS(lostData, i) && IS_IN_ASSUMPTION(i) -> SIDES(i) : 0)
     }
@@ -210,23 +220,12 @@ inline evaluateGracePeriod(reliesOnRollback, intactAnswers, asked) {
 #define ELECTION_SIDES(c) SIDES(c)
 #endif
 
-/* A replica that is no voter of its own membership may have the only log that can win. */
-#define IS_VOTER(p) HAS(VOTERS(SIDES(p)), p)
-#define WAS_VOTER(p) HAS(VOTERS(entrySides[previousEntry[membership[p]]]), p)
-#if defined(OUTGOING_VOTER_NEVER_CAMPAIGNS)
-#define IS_ELIGIBLE(c) (IS_VOTER(c) || !WAS_VOTER(c))
-#elif defined(LEARNER_NEVER_CAMPAIGNS)
-#define IS_ELIGIBLE(c) (IS_VOTER(c) || WAS_VOTER(c))
-#else
-#define IS_ELIGIBLE(c) true
-#endif
-#if defined(LEARNER_IGNORES_VOTE_REQUESTS)
-#define ANSWERS_CANDIDATE(p, c) (p == c || IS_VOTER(p) || WAS_VOTER(p))
-#elif defined(UNKNOWN_CANDIDATE_IGNORED)
-#define ANSWERS_CANDIDATE(p, c) (p == c || HAS(VOTERS(SIDES(p)), c))
-#else
-#define ANSWERS_CANDIDATE(p, c) true
-#endif
+inline setMembership(l, stageStep, stampEntry) {
+    membership[l] = MEMBERSHIP_ID(term[l], STAGE(membership[l]) + stageStep);
+    printf("%d stamps sides=%d\n", l, SIDES(l));
+    createdMemberships = createdMemberships | BIT(membership[l]);
+    membershipEntry[term[l]] = stampEntry
+}
 
 inline addVote(c, p) {
     votes[c] = votes[c] | BIT(p);
@@ -236,7 +235,7 @@ inline addVote(c, p) {
 }
 
 #define MAY_CAMPAIGN(c) (electionCount < ELECTIONS && HAS(CANDIDATES, c) && IS_VOTING(c) && role[c] != LEADER \
-    && term[c] < MAX_TERM && IS_ELIGIBLE(c))
+    && term[c] < MAX_TERM && HAS(VOTERS(SIDES(c)), c))
 inline campaign(c) {
     printf("%d campaigns with sides=%d\n", c, SIDES(c));
     electionCount++;
@@ -247,10 +246,11 @@ inline campaign(c) {
 }
 
 #define MAY_REQUEST_VOTE(c, p) (role[c] == CANDIDATE && HAS(VOTERS(SIDES(c)) & ~answered[c], p) && term[p] <= term[c] \
-    && state[p] != PROBING && ANSWERS_CANDIDATE(p, c))
+    && state[p] != PROBING)
 inline requestVote(c, p) {
     printf("%d requests the vote of %d\n", c, p);
     observeTerm(p, term[c]);
+    observeMembership(p, c);
     answered[c] = answered[c] | BIT(p);
     hasChangedEpoch[c] = hasChangedEpoch[c] || !HAS(sameEpoch[c], p);
     intactVoteAnswers[c] = intactVoteAnswers[c] | (BIT(p) & ~lostData);
@@ -263,7 +263,11 @@ inline requestVote(c, p) {
         fi
     :: else -> isRefusedByVoter[c] = isRefusedByVoter[c] || IS_VOTING(p)
     fi;
-    sameEpoch[c] = sameEpoch[c] & ~BIT(p)
+    sameEpoch[c] = sameEpoch[c] & ~BIT(p);
+#ifndef VOTE_WITHOUT_MEMBERSHIP
+    observeMembership(c, p);
+#endif
+    skip
 }
 
 #define HAS_CONFIRMED_QUORUM(c) IS_QUORUM(confirmedVotes[c], ELECTION_SIDES(c))
@@ -275,7 +279,7 @@ inline requestVote(c, p) {
 #define MAY_WIN(c) (role[c] == CANDIDATE \
     && (HAS_CONFIRMED_QUORUM(c) || (!isRefusedByVoter[c] && IS_QUORUM(votes[c], ELECTION_SIDES(c)))))
 inline countVotes(c) {
-    evaluateGracePeriod(hasRolledBackVote[c], intactVoteAnswers[c], VOTERS(SIDES(c)));
+    evaluateGracePeriod(hasRolledBackVote[c], intactVoteAnswers[c], VOTERS(SIDES(c)), 0);
     if
     :: HAS_CONFIRMED_QUORUM(c) || (HAVE_ALL_ANSWERED(answered[c], c) && !hasChangedEpoch[c]) ||
         (isPossible && IS_QUORUM(votes[c] & ~copyVotes[c], ELECTION_SIDES(c))) ->
@@ -285,7 +289,13 @@ inline countVotes(c) {
         leaveRole(c);
         role[c] = LEADER;
         log[c] = log[c] | BIT(FIRST_INDEX(term[c]));
-        electedLog[term[c]] = log[c]
+        electedLog[term[c]] = log[c];
+#ifndef CHANGE_WITHOUT_STAMP
+        if
+        :: IS_JOINT(SIDES(c)) -> setMembership(c, 0, FIRST_INDEX(term[c]))
+        :: else
+        fi
+#endif
     :: else
     fi
 }
@@ -299,13 +309,18 @@ inline countVotes(c) {
 #else
 #define IS_COMMIT_QUORUM(set, l) IS_QUORUM(set, SIDES(l))
 #endif
-#if defined(SKIP_POINT_BY_OUTGOING_SIDE)
+#ifdef SKIP_POINT_BY_OUTGOING_SIDE
 #define SKIP_SIDES(l) OUTGOING_SIDE(SIDES(l))
-#elif defined(SKIP_POINT_BY_INCOMING_SIDE)
-#define SKIP_SIDES(l) INCOMING_SIDE(SIDES(l))
 #else
 #define SKIP_SIDES(l) SIDES(l)
 #endif
+
+#ifdef ESTABLISHED_BY_COMMIT
+#define HAS_PROOF(l) HAS(committedLog[term[l]], membershipEntry[term[l]])
+#else
+#define HAS_PROOF(l) HAS(skipPoint[term[l]], membershipEntry[term[l]])
+#endif
+#define IS_ESTABLISHED(l) (STAMP(membership[l]) == term[l] && HAS_PROOF(l))
 
 /* A leader that its membership omits still leads, and counts in no majority. */
 inline commit(l) {
@@ -324,8 +339,7 @@ inline commit(l) {
         :: else
         fi
     }
-    findLastMembership(committedLog[term[l]]);
-    committedEntry = (lastEntry > committedEntry -> lastEntry : committedEntry);
+    established = (IS_ESTABLISHED(l) && membership[l] > established -> membership[l] : established);
     for (i : term[l] + 1 .. MAX_TERM) { assert(electedLog[i] == 0 || CONTAINS(electedLog[i], committedLog[term[l]])) }
     skip
 }
@@ -352,7 +366,9 @@ inline replicate(l, p) {
     leaveRole(p);
     assert(CONTAINS(log[l], gap[p]));
     log[p] = (CONTAINS(log[p], sentLog) -> log[p] : sentLog);
-    updateMembership(p);
+#ifndef APPEND_WITHOUT_MEMBERSHIP
+    observeMembership(p, l);
+#endif
     if
     :: IS_VOTING(p) ->
         acknowledged[SLOT(term[l], p)] = acknowledged[SLOT(term[l], p)] | ENTRIES_OF(sentLog, term[l]);
@@ -372,6 +388,7 @@ inline join(l, p) {
     :: NEEDS_ENTRY(p) -> append(l)
     :: else
     fi;
+    observeMembership(p, l);
     joinLog[p] = log[l]
 }
 
@@ -380,56 +397,50 @@ inline join(l, p) {
 
 /* Changes of membership. */
 
-#define HAS_COMMITTED_MEMBERSHIP(l) HAS(committedLog[term[l]], membership[l])
-#ifdef INHERITED_SKIP_POINT
-#define HAS_JOINT_SKIP_POINT(l) HAS(skipPoint[term[l]] | skipPoint[term[l] - 1], membership[l])
-#else
-#define HAS_JOINT_SKIP_POINT(l) HAS(skipPoint[term[l]], membership[l])
-#endif
 #if (FAULT_KINDS & AGED_IMAGE) && !defined(PROMOTION_WITHOUT_WITNESSES)
 #define MAY_PROMOTE(learners) CONTAINS(exchangedCounters, learners)
 #else
 #define MAY_PROMOTE(learners) true
 #endif
-#define MAY_CHANGE(l) (changeCount < CHANGES && CAN_APPEND(l) && HAS_COMMITTED_MEMBERSHIP(l))
-#define MAY_BEGIN_CHANGE(l) (MAY_CHANGE(l) && !IS_JOINT(SIDES(l)) && VOTERS(SIDES(l) << 1) != 0 \
-    && MAY_PROMOTE(VOTERS(SIDES(l) << 1) & ~OLD))
-#ifdef FINAL_ENTRY_AFTER_COMMIT
-#define MAY_FINISH_CHANGE(l) (MAY_CHANGE(l) && IS_JOINT(SIDES(l)))
+#ifdef CHANGE_WITHOUT_STAMP
+#define MAY_LEAVE_MEMBERSHIP(l) (IS_ESTABLISHED(l) || STAMP(membership[l]) < term[l])
 #else
-#define MAY_FINISH_CHANGE(l) (MAY_CHANGE(l) && IS_JOINT(SIDES(l)) && HAS_JOINT_SKIP_POINT(l))
+#define MAY_LEAVE_MEMBERSHIP(l) IS_ESTABLISHED(l)
 #endif
-#ifdef ABORT_AFTER_COMMIT
-#define MAY_ABORT_CHANGE(l) (MAY_CHANGE(l) && IS_JOINT(SIDES(l)))
+#define MAY_CHANGE(l) (CAN_APPEND(l) && STAGE(membership[l]) < LAST_STAGE && MAY_LEAVE_MEMBERSHIP(l) \
+    && (IS_JOINT(SIDES(l)) || MAY_PROMOTE(VOTERS(SIDES(l) << 1) & ~OLD)))
+/* A leader stamps a stable membership only to begin a change, or to supersede a newer one. */
+#define MAY_STAMP(l) (CAN_APPEND(l) && STAMP(membership[l]) < term[l] \
+    && (STAGE(membership[l]) < LAST_STAGE || createdMemberships >> (membership[l] + 1) != 0))
+#ifdef NO_JOINT_STAGE
+#define STAGE_STEP 2
 #else
-#define MAY_ABORT_CHANGE(l) (MAY_CHANGE(l) && IS_JOINT(SIDES(l)) && HAS_JOINT_SKIP_POINT(l))
-#endif
-#ifdef NO_JOINT_ENTRY
-#define FIRST_SIDES(l) (SIDES(l) << 1)
-#else
-#define FIRST_SIDES(l) (SIDES(l) | SIDES(l) << 1)
+#define STAGE_STEP 1
 #endif
 
-inline appendMembership(l) {
-    printf("%d appends a membership with sides=%d\n", l, newSides);
-    changeCount++;
+inline stampMembership(l, stageStep) {
     extendLog(l);
-    membershipEntries = membershipEntries | BIT(lastEntry);
-    entrySides[lastEntry] = newSides; previousEntry[lastEntry] = membership[l];
-    updateMembership(l);
+    setMembership(l, stageStep, lastEntry);
     commit(l)
 }
 
-/* The learner stores the counters of all other replicas, and they store its own. */
+#define MAY_ANNOUNCE(sender, p) (IS_NEWER(membership[sender], membership[p]) && (role[p] != LEADER || term[sender] > term[p]))
+inline announce(sender, p) {
+    printf("%d announces sides=%d to %d\n", sender, SIDES(sender), p);
+    observeTerm(p, term[sender]);
+    observeMembership(p, sender)
+}
+
+/* The learner stores the counters of the other new voters, and they store its own. An outgoing voter may be down. */
 #define MAY_EXCHANGE_COUNTERS(p) (HAS(ALL & ~OLD & ~exchangedCounters, p) && state[p] == CONFIRMED)
 inline exchangeCounters(p) {
     printf("%d exchanges counters\n", p);
     exchangedCounters = exchangedCounters | BIT(p);
     for (i : 0 .. N - 1) {
-        witnesses[i] = witnesses[i] | (HAS(OLD, i) -> BIT(p) : 0)
+        witnesses[i] = witnesses[i] | (HAS(OLD & NEW, i) -> BIT(p) : 0)
     }
 #ifndef LEARNER_COUNTER_STANDS_STILL
-    witnesses[p] = ALL;
+    witnesses[p] = NEW;
 #endif
     skip
 }
@@ -447,24 +458,16 @@ inline chooseEntry(chosenLog) {
 
 #define MAY_SKIP(p) (skipCount < SKIPS && state[p] != COPY && state[p] != UNCONFIRMED_COPY && state[p] != ERASED)
 
-/* The point's membership is synced first. Unless `isComplete`, the replica stops before it writes the gap marker. */
-inline skipLog(p, isComplete) {
+/* Neither a skip point nor a snapshot carries a membership. */
+inline skipLog(p) {
     sentLog = PREFIX(skipPoint[chosenTerm], chosenEntry);
     if
     :: !CONTAINS(log[p], sentLog) ->
-        printf("%d skips to log=%d isComplete=%d\n", p, sentLog, isComplete);
+        printf("%d skips to log=%d\n", p, sentLog);
         skipCount++;
         observeTerm(p, chosenTerm);
         leaveRole(p);
-#ifdef SKIP_WITHOUT_MEMBERSHIP
-        unseenEntries[p] = unseenEntries[p] | (isComplete -> sentLog & ~log[p] : 0);
-#else
-        findLastMembership(sentLog);
-        storedEntry[p] = (lastEntry > storedEntry[p] -> lastEntry : storedEntry[p]);
-#endif
-        gap[p] = (isComplete -> sentLog : gap[p]);
-        log[p] = (isComplete -> sentLog : log[p]);
-        updateMembership(p)
+        gap[p] = sentLog; log[p] = sentLog
     :: else
     fi;
     chosenTerm = 0; chosenEntry = 0
@@ -478,11 +481,8 @@ inline fetchSnapshot(p) {
         fetchCount++;
         observeTerm(p, chosenTerm);
         gap[p] = 0;
-#ifdef SNAPSHOT_WITHOUT_MEMBERSHIP
-        unseenEntries[p] = unseenEntries[p] | (sentLog & ~log[p]);
-#endif
         if
-        :: !CONTAINS(log[p], sentLog) -> leaveRole(p); log[p] = sentLog; updateMembership(p)
+        :: !CONTAINS(log[p], sentLog) -> leaveRole(p); log[p] = sentLog
         :: else
         fi
     :: else
@@ -511,7 +511,7 @@ inline restart(p, newState) {
 #define MAY_LOSE_DATA(p) (diskFaultCount < DISK_FAULTS && HAS(FAULTY, p) && state[p] != ERASED \
     && majorities[lostData | BIT(p)] == 0)
 
-/* The disk returns to chosenTerm, without its vote, and to its log through chosenEntry. */
+/* The disk returns to chosenTerm, without its vote, to chosenMembership, and to its log through chosenEntry. */
 inline loseData(p, kind) {
     diskFaultCount++;
     restart(p, STATE_AFTER_FAULT(kind));
@@ -520,12 +520,12 @@ inline loseData(p, kind) {
     recentImages = recentImages | (kind == RECENT_IMAGE) << p;
     agedImages = agedImages | (kind == AGED_IMAGE) << p;
     for (i : 0 .. N - 1) { witnesses[i] = witnesses[i] & ~BIT(p) }
-    term[p] = chosenTerm; votedFor[p] = NOBODY; storedEntry[p] = 0;
+    term[p] = chosenTerm; votedFor[p] = NOBODY;
+    membership[p] = (chosenMembership == 0 -> INITIAL_MEMBERSHIP : chosenMembership);
     log[p] = PREFIX(log[p], chosenEntry);
     gap[p] = (CONTAINS(log[p], gap[p]) -> gap[p] : 0);
-    updateMembership(p);
-    printf("%d has lost data: kind=%d term=%d log=%d\n", p, kind, term[p], log[p]);
-    chosenTerm = 0; chosenEntry = 0
+    printf("%d has lost data: kind=%d term=%d log=%d sides=%d\n", p, kind, term[p], log[p], SIDES(p));
+    chosenTerm = 0; chosenEntry = 0; chosenMembership = 0
 }
 
 inline chooseImage(p) {
@@ -538,25 +538,24 @@ inline chooseImage(p) {
     :: chosenEntry + 1 < FIRST_INDEX(chosenTerm + 1) && log[p] >> (chosenEntry + 1) != 0 -> chosenEntry++
     :: break
     od;
+    chosenMembership = membership[p];
+    do
+    :: chosenMembership > INITIAL_MEMBERSHIP -> chosenMembership--
+    :: STAMP(chosenMembership) <= chosenTerm && HAS(createdMemberships, chosenMembership) -> break
+    od;
     skip
 }
 
 /* A probe also goes to the learners, whose answers count in no quorum. */
 #define MAY_PROBE(p, peer) ((state[p] == PROBING || state[p] == COPY) && !HAS(probeAnswers[p], peer))
 
-/* A membership entry shows that its predecessor is committed. The peer may not know of a later commit. */
-#define KNOWN_COMMITTED_ENTRY(peer) (storedEntry[peer] != 0 -> storedEntry[peer] : previousEntry[membership[peer]])
-#define MAY_KNOW_COMMIT(peer) (membership[peer] != 0 && HAS(committedLog[term[peer]], membership[peer]))
 inline probe(p, peer) {
-    printf("%d probes %d, which reports sides=%d\n", p, peer, entrySides[reportedEntry]);
+    printf("%d probes %d, which has sides=%d\n", p, peer, SIDES(peer));
     changeEpoch(peer);
     observeTerm(p, term[peer]);
-    if
 #ifndef PROBE_WITHOUT_MEMBERSHIP
-    :: !HAS(log[p], reportedEntry) && reportedEntry > storedEntry[p] -> storedEntry[p] = reportedEntry; updateMembership(p)
+    observeMembership(p, peer);
 #endif
-    :: else
-    fi;
     probeAnswers[p] = probeAnswers[p] | BIT(peer);
     intactProbeAnswers[p] = intactProbeAnswers[p] | (BIT(peer) & ~lostData);
     if
@@ -565,15 +564,10 @@ inline probe(p, peer) {
     fi
 }
 
-#ifdef PROBE_OF_OUTGOING_SIDE
-#define PROBE_SIDES(p) OUTGOING_SIDE(SIDES(p))
-#else
-#define PROBE_SIDES(p) SIDES(p)
-#endif
 #define MAY_COMPLETE_PROBE(p) ((state[p] == COPY && HAVE_ALL_ANSWERED(probeAnswers[p], p)) \
-    || (state[p] == PROBING && IS_QUORUM(probeAnswers[p], PROBE_SIDES(p))))
+    || (state[p] == PROBING && IS_QUORUM(probeAnswers[p], SIDES(p))))
 inline completeProbe(p) {
-    evaluateGracePeriod(HAS(recentImages, p), intactProbeAnswers[p], VOTERS(PROBE_SIDES(p)));
+    evaluateGracePeriod(HAS(recentImages, p), intactProbeAnswers[p], VOTERS(SIDES(p)), ANSWERED_SIDES(p));
     if
     :: isPossible || HAVE_ALL_ANSWERED(probeAnswers[p], p) ->
         printf("%d completes its probe with sides=%d\n", p, SIDES(p));
@@ -587,23 +581,10 @@ inline completeProbe(p) {
 inline erase(p) {
     restart(p, ERASED);
     printf("%d is erased\n", p);
-    term[p] = 1; votedFor[p] = NOBODY; log[p] = 1; gap[p] = 0; membership[p] = 0; storedEntry[p] = 0
+    term[p] = 1; votedFor[p] = NOBODY; log[p] = 1; gap[p] = 0; membership[p] = INITIAL_MEMBERSHIP
 }
 
 /* Progress. */
-
-inline checkElection() {
-    isPossible = false;
-    for (i : 0 .. N - 1) {
-        holders = 0;
-        for (j : 0 .. N - 1) { holders = holders | (log[i] >= log[j] && ANSWERS_CANDIDATE(j, i)) << j }
-        isPossible = isPossible || (HAS(survivors, i) && IS_ELIGIBLE(i) && IS_QUORUM(holders & survivors, SIDES(i)))
-    }
-    if
-    :: !isPossible -> printf("0 finds no leader among survivors=%d\n", survivors); assert(false)
-    :: else
-    fi
-}
 
 inline checkGaps() {
     sentLog = 0;
@@ -616,18 +597,18 @@ inline checkGaps() {
     fi
 }
 
-/* Only `survivors` remain: intact replicas that are a quorum of the committed membership and of each later one. */
+/* Only `survivors` remain: intact replicas that are a quorum of their newest membership, so that they elect a leader. */
 inline checkSurvivors() {
-    requiredSides = entrySides[committedEntry];
-    for (i : 0 .. N - 1) {
-        findLastMembership(log[i]);
-        requiredSides = requiredSides | (lastEntry > committedEntry -> entrySides[lastEntry] : 0)
-    }
     for (survivors : 1 .. ALL) {
+        newest = 0; holders = 0;
+        for (i : 0 .. N - 1) {
+            newest = (HAS(survivors, i) && membership[i] > newest -> membership[i] : newest);
+            holders = holders | (state[i] != ERASED && !HAS(lostData, i)) << i
+        }
         if
-        :: IS_QUORUM(survivors, requiredSides) && CONTAINS(VOTERS(requiredSides) & ~lostData, survivors) ->
-#ifndef WITHOUT_ELECTION_CHECK
-            checkElection();
+        :: CONTAINS(holders & VOTERS(SIDES_OF(newest)), survivors) && IS_QUORUM(survivors, SIDES_OF(newest)) ->
+#ifndef WITHOUT_INVARIANT
+            assert(newest >= established);
 #endif
             checkGaps()
         :: else
@@ -642,6 +623,17 @@ end:
     do
     :: d_step { state[peer] != ERASED && MAY_REQUEST_VOTE(self, peer) -> requestVote(self, peer) }
     :: d_step { state[peer] != ERASED && MAY_REPLICATE(self, peer) -> sentLog = log[self]; replicate(self, peer) }
+#if GOSSIP
+    :: d_step { state[peer] != ERASED && MAY_ANNOUNCE(self, peer) -> announce(self, peer) }
+#else
+    :: d_step { electionCount < ELECTIONS && IS_VOTING(peer) && MAY_ANNOUNCE(self, peer) ->
+        announce(self, peer);
+        if
+        :: MAY_CAMPAIGN(peer) -> campaign(peer)
+        :: else
+        fi
+    }
+#endif
 #if PARTIAL
     :: d_step {
         state[peer] != ERASED && MAY_REPLICATE(self, peer) ->
@@ -650,8 +642,7 @@ end:
 #endif
 #if FAULT_KINDS || CRASHES
     :: d_step { state[peer] != ERASED && MAY_JOIN(self, peer) -> join(self, peer) }
-    :: d_step { state[peer] != ERASED && MAY_PROBE(self, peer) -> reportedEntry = KNOWN_COMMITTED_ENTRY(peer); probe(self, peer) }
-    :: d_step { state[peer] != ERASED && MAY_PROBE(self, peer) && MAY_KNOW_COMMIT(peer) -> reportedEntry = membership[peer]; probe(self, peer) }
+    :: d_step { state[peer] != ERASED && MAY_PROBE(self, peer) -> probe(self, peer) }
 #endif
     od
 }
@@ -662,19 +653,11 @@ end:
     :: d_step { MAY_CAMPAIGN(self) -> campaign(self) }
     :: d_step { MAY_WIN(self) -> countVotes(self) }
     :: d_step { MAY_APPEND(self) -> append(self) }
-    :: d_step { MAY_BEGIN_CHANGE(self) -> newSides = FIRST_SIDES(self); appendMembership(self) }
-    :: d_step { MAY_FINISH_CHANGE(self) -> newSides = INCOMING_SIDE(SIDES(self)); appendMembership(self) }
-    :: d_step { MAY_ABORT_CHANGE(self) -> newSides = OUTGOING_SIDE(SIDES(self)); appendMembership(self) }
+    :: d_step { MAY_CHANGE(self) -> stampMembership(self, STAGE_STEP) }
+    :: d_step { MAY_STAMP(self) -> stampMembership(self, 0) }
     :: d_step { self == 0 -> checkSurvivors() }
 #if SKIPS
-    :: atomic {
-        MAY_SKIP(self) ->
-        chooseEntry(skipPoint[chosenTerm]);
-        if
-        :: d_step { skipLog(self, true) }
-        :: d_step { skipLog(self, false) }
-        fi
-    }
+    :: atomic { MAY_SKIP(self) -> chooseEntry(skipPoint[chosenTerm]); d_step { skipLog(self) } }
 #endif
 #if FETCHES
     :: atomic { fetchCount < FETCHES && state[self] != ERASED -> chooseEntry(committedLog[chosenTerm]); d_step { fetchSnapshot(self) } }
@@ -711,7 +694,7 @@ init {
                 acknowledged[i] = (i != 0); gapFree[i] = (i != 0);
                 witnesses[i] = ((FAULT_KINDS & AGED_IMAGE) && HAS(OLD, i) -> OLD : 0)
             }
-            role[0] = LEADER; entrySides[0] = OLD_SIDE; electedLog[1] = 1; committedLog[1] = 1; skipPoint[1] = 1
+            role[0] = LEADER; electedLog[1] = 1; committedLog[1] = 1; skipPoint[1] = 1
         }
         for (chosenEntry : 0 .. N * N - 1) {
             if
