@@ -3,6 +3,7 @@ package io.cinnabar.backup;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
@@ -91,7 +92,7 @@ public final class Archiver {
                     .daemon()
                     .start(() -> maintainBases(new BaseFetcher(baseClient, directory)));
             try {
-                followLog(new LogFollower(logClient, log, waitForReplicaCount(logClient)), log);
+                followLog(new LogFollower(logClient, log, waitForReplicaIds(logClient)), log);
             } finally {
                 isStopped = true;
                 baseClient.close();
@@ -101,10 +102,10 @@ public final class Archiver {
         }
     }
 
-    private int waitForReplicaCount(CinnabarClient client) {
+    private ReplicaSet waitForReplicaIds(CinnabarClient client) {
         while (!isStopped) {
             try {
-                return client.getMembers().join().size();
+                return ReplicaSet.copyOf(client.getMembersById().join().keySet());
             } catch (CompletionException e) {
                 if (!CinnabarException.isTransient(e.getCause())) {
                     throw e;
@@ -112,7 +113,7 @@ public final class Archiver {
                 LOGGER.warn("no replica answers: {}", e.getMessage());
             }
         }
-        return 1;
+        return ReplicaSet.of(1);
     }
 
     /** Reads the log after the newest base, since a gap or damage there calls for another base. */

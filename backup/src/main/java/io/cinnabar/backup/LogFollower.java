@@ -2,6 +2,7 @@ package io.cinnabar.backup;
 
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.CinnabarException;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.admin.ArchiveRead;
 import io.cinnabar.storage.LogEntry;
@@ -35,20 +36,23 @@ final class LogFollower {
 
     private final CinnabarClient client;
     private final ArchiveLog log;
-    private final int replicaCount;
+
+    /** As of the last change of the source. */
+    private ReplicaSet replicaIds;
 
     // Since the last progress: the replicas whose logs start after the archive's end, or contradict it.
     private final Set<Integer> discardingIds = new HashSet<>();
     private final Set<Integer> contradictingIds = new HashSet<>();
 
-    private int replicaId = 1;
+    private int replicaId;
     private long progressNanos = System.nanoTime();
     private long switchNanos = progressNanos;
 
-    LogFollower(CinnabarClient client, ArchiveLog log, int replicaCount) {
+    LogFollower(CinnabarClient client, ArchiveLog log, ReplicaSet replicaIds) {
         this.client = client;
         this.log = log;
-        this.replicaCount = replicaCount;
+        this.replicaIds = replicaIds;
+        replicaId = replicaIds.getId(0);
     }
 
     /** Appends the next entries, or waits briefly if there are none. Returns them. */
@@ -64,7 +68,9 @@ final class LogFollower {
             progressNanos = nowNanos;
             switchNanos = nowNanos;
         } else if (page == null || nowNanos - switchNanos > MAX_IDLE_NANOS || discardingIds.contains(replicaId)) {
-            replicaId = replicaId % replicaCount + 1;
+            // The client answers from memory once it has connected.
+            replicaIds = ReplicaSet.copyOf(client.getMembersById().join().keySet());
+            replicaId = replicaIds.getId(replicaIds.getRank(replicaId + 1) % replicaIds.size());
             switchNanos = nowNanos;
         }
         if (page == null || entries.isEmpty() || entries.getLast().index() >= page.lastIndex()) {
@@ -81,7 +87,7 @@ final class LogFollower {
                 return page.entries().subList(1, page.entries().size());
             }
             contradictingIds.add(replicaId);
-            if (2 * contradictingIds.size() > replicaCount) {
+            if (replicaIds.hasMajority(contradictingIds::contains)) {
                 throw new IOException(
                         "the cluster's entry at index=%d is not the archive's, as after a forced vote; use a new directory"
                                 .formatted(last.index()));
@@ -93,8 +99,8 @@ final class LogFollower {
                 return List.of();
             }
             discardingIds.add(replicaId);
-            if (discardingIds.size() < replicaCount
-                    && (2 * discardingIds.size() < replicaCount
+            if (!discardingIds.containsAll(replicaIds.toList())
+                    && (!replicaIds.hasMajority(discardingIds::contains)
                             || System.nanoTime() - progressNanos < GAP_TIMEOUT_NANOS)) {
                 return List.of();
             }

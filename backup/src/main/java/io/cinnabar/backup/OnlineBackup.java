@@ -3,6 +3,7 @@ package io.cinnabar.backup;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.client.admin.ClusterAdministrator.CheckpointRound;
 import io.cinnabar.client.admin.MemberStatus;
+import io.cinnabar.protocol.admin.MembershipStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.storage.LogPoint;
@@ -101,7 +102,12 @@ public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replic
                 throw new UncheckedIOException(e);
             }
         }
+        // Learners that are down must not keep the voters from agreeing.
+        List<Integer> voterIds = MembershipStatus.findNewest(
+                        List.of(round.leader()), round.members().size())
+                .voterIds();
         return Optional.ofNullable(candidates.findAgreed(round.members().stream()
+                .filter(member -> voterIds.contains(member.replicaId()))
                 .map(MemberStatus::status)
                 .map(status -> status == null ? List.<StateDigest>of() : status.digests())
                 .toList()));

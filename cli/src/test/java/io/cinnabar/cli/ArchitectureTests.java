@@ -1,5 +1,7 @@
 package io.cinnabar.cli;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -11,6 +13,7 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.partition.SegmentScan;
 import io.cinnabar.protocol.SoftwareVersion;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -126,6 +129,24 @@ class ArchitectureTests {
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(SoftwareVersion.class, ClusterVersion.class)
+                .check(CLASSES);
+    }
+
+    /** The count of the formatted cluster says nothing of today's voters. Only the stored formats still need it. */
+    @Test
+    void replicationDoesNotCountReplicas() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages(
+                        "server", "api", "backup", "feed", "replica", "transport", "client", "recovery", "consensus"))
+                .should()
+                .callMethodWhere(target(name("getReplicaCount")))
+                .check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages("api", "backup", "feed", "transport", "client", "recovery"))
+                .should()
+                .callMethod(DirectoryIdentity.class, "replicaCount")
                 .check(CLASSES);
     }
 

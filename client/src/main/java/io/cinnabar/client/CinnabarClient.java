@@ -9,6 +9,7 @@ import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.ReaderList;
 import java.time.Duration;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -135,9 +136,14 @@ public final class CinnabarClient implements AutoCloseable {
         return future;
     }
 
-    /** Returns the HOST:PORT of every replica, once any replica has answered. Element 0 is replica 1. */
+    /** Returns the HOST:PORT of every replica, once any replica has answered, in the order of their ids. */
     public CompletableFuture<List<String>> getMembers() {
-        FutureCallback<List<String>> future = new FutureCallback<>();
+        return getMembersById().thenApply(members -> List.copyOf(members.values()));
+    }
+
+    /** Is {@link #getMembers} by replica id. After a change of membership the ids need not be consecutive. */
+    public CompletableFuture<SortedMap<Integer, String>> getMembersById() {
+        FutureCallback<SortedMap<Integer, String>> future = new FutureCallback<>();
         queue.addMembersRequest(future);
         return future;
     }

@@ -62,7 +62,7 @@ final class Endpoint {
     /** Whether a list of readers gave the address, and not the settings. */
     boolean isDiscoveredReader;
 
-    /** Whether the latest list of readers lacks this one, so that it is not dialled again. */
+    /** Whether the latest list of readers or voters lacks this one, so that it is not dialled again. */
     boolean isRetired;
 
     State state = State.DISCONNECTED;

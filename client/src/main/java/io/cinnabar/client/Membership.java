@@ -7,11 +7,14 @@ import io.cinnabar.protocol.wire.Addresses;
 import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.MemberList;
+import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.Welcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +37,7 @@ final class Membership {
     private final RandomGenerator random;
     private final List<Endpoint> endpoints = new ArrayList<>();
     private UUID clusterId;
-    private List<String> members = List.of();
+    private MemberList members = MemberList.EMPTY;
     private ReaderList readers = ReaderList.EMPTY;
     private int announcedReaderNumber;
     private boolean areReadersNeeded;
@@ -50,9 +53,9 @@ final class Membership {
         return endpoints;
     }
 
-    /** Returns an empty list until the first handshake. */
-    List<String> getMembers() {
-        return members;
+    /** Returns an empty map until the first handshake. */
+    SortedMap<Integer, String> getMembers() {
+        return members.addressesById();
     }
 
     ClientHello createHello() {
@@ -66,6 +69,13 @@ final class Membership {
                     ConnectionError.Code.WRONG_CLUSTER,
                     "expected clusterId=%s, but clusterId=%s".formatted(clusterId, welcome.clusterId()));
         }
+        if (welcome.members().changeCount() < members.changeCount() && !ReaderIds.isReader(welcome.replicaId())) {
+            // With a removed replica, a disk from before the change could form the former majority.
+            throw new ConnectionException(
+                    ConnectionError.Code.REPLACED,
+                    "replicaId=%d knows changeCount=%d, but the membership has had changeCount=%d"
+                            .formatted(welcome.replicaId(), welcome.members().changeCount(), members.changeCount()));
+        }
         recordMembers(welcome.members());
         clusterId = welcome.clusterId();
         announcedReaderNumber = Math.max(announcedReaderNumber, welcome.lastReaderNumber());
@@ -74,11 +84,19 @@ final class Membership {
     }
 
     /** Keeps the earlier endpoints, because a replica that has just restarted may report an outdated address. */
-    void recordMembers(List<String> addresses) {
-        addresses.forEach(Addresses::parseAddress);
-        members = List.copyOf(addresses);
-        for (int replicaId = 1; replicaId <= members.size(); replicaId++) {
-            learnMember(replicaId, members.get(replicaId - 1));
+    void recordMembers(MemberList list) {
+        list.addressesById().values().forEach(Addresses::parseAddress);
+        if (list.changeCount() > members.changeCount()) {
+            // Otherwise the removed replicas of many changes would leave no endpoint for a new one.
+            endpoints.stream()
+                    .filter(endpoint -> !endpoint.isDiscoveredReader
+                            && !settings.addresses().contains(endpoint.address))
+                    .forEach(endpoint ->
+                            endpoint.isRetired = !list.addressesById().containsValue(endpoint.address));
+        }
+        if (list.changeCount() >= members.changeCount()) {
+            members = list;
+            list.addressesById().forEach(this::learnMember);
         }
     }
 
@@ -93,7 +111,7 @@ final class Membership {
                 count++) {
             Endpoint added = addEndpoint(endpoint.address);
             added.isDiscoveredReader = endpoint.isDiscoveredReader;
-            added.replicaId = endpoint.isDiscoveredReader ? endpoint.replicaId : members.indexOf(endpoint.address) + 1;
+            added.replicaId = endpoint.isDiscoveredReader ? endpoint.replicaId : findMemberId(endpoint.address);
         }
         return sameName.indexOf(endpoint) % addressCount;
     }
@@ -101,7 +119,7 @@ final class Membership {
     /** Returns null until the list that a welcome has announced arrives. */
     @Nullable
     ReaderList findReaders() {
-        return members.isEmpty() || readers.lastNumber() < announcedReaderNumber ? null : readers;
+        return getMembers().isEmpty() || readers.lastNumber() < announcedReaderNumber ? null : readers;
     }
 
     /** Ignores the list of a replica that has not heard of the latest reader yet. */
@@ -112,8 +130,9 @@ final class Membership {
         readers = list;
         List<String> addresses =
                 list.readers().stream().map(ReaderList.Reader::address).toList();
-        endpoints.forEach(
-                endpoint -> endpoint.isRetired = endpoint.isDiscoveredReader && !addresses.contains(endpoint.address));
+        endpoints.stream()
+                .filter(endpoint -> endpoint.isDiscoveredReader)
+                .forEach(endpoint -> endpoint.isRetired = !addresses.contains(endpoint.address));
         if (settings.discoverMembers()) {
             list.readers().forEach(this::learnReader);
         }
@@ -146,22 +165,21 @@ final class Membership {
         if (!known.isEmpty()) {
             return;
         }
-        int index = endpoints.stream()
+        int index = findFreeIndex();
+        if (index < MAX_ENDPOINT_COUNT - VOTER_ENDPOINT_COUNT) {
+            Endpoint endpoint = putEndpoint(index, reader.address());
+            endpoint.replicaId = reader.id();
+            endpoint.isDiscoveredReader = true;
+            endpoint.stateEndNanos = Endpoint.NEVER;
+        }
+    }
+
+    private int findFreeIndex() {
+        return endpoints.stream()
                 .filter(endpoint -> endpoint.isRetired && endpoint.isDormant())
                 .mapToInt(endpoint -> endpoint.index)
                 .findFirst()
                 .orElse(endpoints.size());
-        if (index < MAX_ENDPOINT_COUNT - VOTER_ENDPOINT_COUNT) {
-            Endpoint endpoint = new Endpoint(index, reader.address(), random);
-            endpoint.replicaId = reader.id();
-            endpoint.isDiscoveredReader = true;
-            endpoint.stateEndNanos = Endpoint.NEVER;
-            if (index == endpoints.size()) {
-                endpoints.add(endpoint);
-            } else {
-                endpoints.set(index, endpoint);
-            }
-        }
     }
 
     @Nullable
@@ -208,6 +226,13 @@ final class Membership {
                 .toString();
     }
 
+    private int findMemberId(String address) {
+        return getMembers().keySet().stream()
+                .filter(replicaId -> address.equals(getMembers().get(replicaId)))
+                .findFirst()
+                .orElse(Endpoint.UNKNOWN_REPLICA);
+    }
+
     private void learnMember(int replicaId, String address) {
         List<Endpoint> known = listEndpoints(address);
         // The address of a lost machine may since have been given to another replica.
@@ -219,8 +244,8 @@ final class Membership {
                 endpoint.stateEndNanos = endpoint.isDormant() ? 0 : endpoint.stateEndNanos;
             }
         }
-        if (known.isEmpty() && settings.discoverMembers() && endpoints.size() < MAX_ENDPOINT_COUNT) {
-            addEndpoint(address).replicaId = replicaId;
+        if (known.isEmpty() && settings.discoverMembers() && findFreeIndex() < MAX_ENDPOINT_COUNT) {
+            putEndpoint(findFreeIndex(), address).replicaId = replicaId;
         }
     }
 
@@ -231,8 +256,16 @@ final class Membership {
     }
 
     private Endpoint addEndpoint(String address) {
-        Endpoint endpoint = new Endpoint(endpoints.size(), address, random);
-        endpoints.add(endpoint);
+        return putEndpoint(endpoints.size(), address);
+    }
+
+    private Endpoint putEndpoint(int index, String address) {
+        Endpoint endpoint = new Endpoint(index, address, random);
+        if (index == endpoints.size()) {
+            endpoints.add(endpoint);
+        } else {
+            endpoints.set(index, endpoint);
+        }
         return endpoint;
     }
 }

@@ -13,6 +13,7 @@ import io.cinnabar.protocol.wire.ReaderList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +113,7 @@ final class RequestQueue {
     }
 
     /** Adds a request that the handshake of any replica answers. */
-    void addMembersRequest(ResultCallback<List<String>> callback) {
+    void addMembersRequest(ResultCallback<SortedMap<Integer, String>> callback) {
         addSealed(new Batch(FrameType.HELLO, false, Batch.ANY_REPLICA, new byte[0], callback), callback);
     }
 

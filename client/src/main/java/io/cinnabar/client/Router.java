@@ -10,6 +10,7 @@ import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.ReplicaLoad;
@@ -116,7 +117,7 @@ final class Router {
                 resumeAwaitingHandshake(nowNanos);
             }
             case LOAD -> endpoint.load = ReplicaLoad.decode(payload);
-            case MEMBERS -> membership.recordMembers(new ByteReader(payload).readList(ByteReader::readString));
+            case MEMBERS -> membership.recordMembers(MemberList.decode(payload));
             default -> {
                 Attempt attempt = endpoint.findAttempt(frameId);
                 if (attempt != null && attempt.batch().isFinished) {

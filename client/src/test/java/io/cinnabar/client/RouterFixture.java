@@ -9,6 +9,7 @@ import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.wire.ClientHello;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.ReplicaLoad;
@@ -120,7 +121,7 @@ final class RouterFixture implements Network {
                         endpoint.isReader() ? endpoint.replicaId : endpoint.index + 1,
                         Role.ADMIN,
                         serving,
-                        MEMBERS,
+                        MemberList.createInitial(MEMBERS),
                         "site-" + (endpoint.index + 1));
                 router.handleFrame(endpoint, FrameType.WELCOME, 0, welcome.encode(), nowNanos);
             } else if (endpoint.state == Endpoint.State.PINGED) {

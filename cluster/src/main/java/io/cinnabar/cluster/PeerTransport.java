@@ -3,7 +3,7 @@ package io.cinnabar.cluster;
 import io.cinnabar.protocol.Bytes;
 
 /**
- * Sends messages to other replicas. Thread-safe and non-blocking; a message is dropped if the peer is disconnected or
+ * Sends messages to other replicas. Thread-safe and non-blocking; a message is dropped if the peer is unknown or disconnected or
  * its queue is full. The caller does not modify a message after sending it.
  */
 public interface PeerTransport {
@@ -22,15 +22,6 @@ public interface PeerTransport {
         sendControlParts(peerId, parts);
     }
 
-    /** Is {@link #sendControl} to every replica but {@code senderId}. */
-    default void broadcastControl(int senderId, int replicaCount, byte[] message) {
-        for (int peerId = 1; peerId <= replicaCount; peerId++) {
-            if (peerId != senderId) {
-                sendControl(peerId, message);
-            }
-        }
-    }
-
     /** Is {@link #sendControl} to every other member. */
     default void broadcastControl(CurrentMembership membership, byte[] message) {
         membership.streamPeerIds().forEach(peerId -> sendControl(peerId, message));
@@ -38,6 +29,12 @@ public interface PeerTransport {
 
     /** Announces a claim ahead of every later message. {@link PeerListener#onSuperseded} reports its loss. */
     default void claimReplicaId(ClaimKind kind) {}
+
+    /** Blocks until the claims that preceded the received messages are durable. Call it on a thread that may block. */
+    default void storeClaims() {}
+
+    /** Refuses every machine of these ids for ever, and tells the peers to do so. If one is this replica's, it stops. */
+    default void removeReplicas(ReplicaSet replicaIds) {}
 
     /** Sends on a bulk connection; {@code streamIndex} is taken modulo their number. */
     void sendBulk(int peerId, int streamIndex, byte[] message);

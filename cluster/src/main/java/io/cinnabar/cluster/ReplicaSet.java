@@ -34,7 +34,9 @@ public final class ReplicaSet {
 
     /** Returns the ids from 1 to {@code replicaCount}. */
     public static ReplicaSet createRange(int replicaCount) {
-        return collect(IntStream.rangeClosed(1, replicaCount));
+        int[] ids = new int[replicaCount];
+        Arrays.setAll(ids, rank -> rank + 1);
+        return new ReplicaSet(ids);
     }
 
     private static ReplicaSet collect(IntStream ids) {
@@ -139,11 +141,20 @@ public final class ReplicaSet {
         return writer;
     }
 
+    /** Reads one {@code u8 id}. */
+    public static int readId(ByteReader reader) {
+        int id = reader.readUnsignedByte();
+        if (id < 1 || id > MAX_ID) {
+            throw new MalformedMessageException("replicaId=%d is outside 1..%d".formatted(id, MAX_ID));
+        }
+        return id;
+    }
+
     public static ReplicaSet decode(ByteReader reader) {
         int[] ids = new int[reader.readUnsignedByte()];
         for (int rank = 0; rank < ids.length; rank++) {
-            ids[rank] = reader.readUnsignedByte();
-            if (ids[rank] <= (rank == 0 ? 0 : ids[rank - 1])) {
+            ids[rank] = readId(reader);
+            if (rank > 0 && ids[rank] <= ids[rank - 1]) {
                 throw new MalformedMessageException(
                         "replicaId=%d at rank=%d does not ascend".formatted(ids[rank], rank));
             }

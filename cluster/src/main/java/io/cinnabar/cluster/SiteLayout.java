@@ -44,6 +44,10 @@ public record SiteLayout(List<String> names, List<String> preferredNames) {
 
     public SiteLayout withSite(int replicaId, String name) {
         List<String> newNames = new ArrayList<>(names);
+        // An id that no replica has had gets the same name.
+        while (newNames.size() < replicaId) {
+            newNames.add(name);
+        }
         newNames.set(replicaId - 1, name);
         return new SiteLayout(newNames, preferredNames);
     }

@@ -51,10 +51,6 @@ public final class Topology {
         return replicaId;
     }
 
-    public int getReplicaCount() {
-        return membership.getMembers().size();
-    }
-
     public IntStream streamPeerIds() {
         return membership.streamPeerIds();
     }
@@ -100,9 +96,9 @@ public final class Topology {
         return getOwnSite().isNamed() && getSite(peerId).isNamed() && !haveSameSite(replicaId, peerId);
     }
 
-    /** Returns all replica ids, those that should lead first. */
+    /** Returns the ids of all voters, those that should lead first. */
     public List<Integer> listCampaignOrder() {
-        return membership.getMembers().stream()
+        return membership.get().getVoters().stream()
                 .boxed()
                 .sorted(Comparator.comparingInt(memberId -> getSite(memberId).leaderRank()))
                 .toList();

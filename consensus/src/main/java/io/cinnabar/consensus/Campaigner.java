@@ -1,18 +1,19 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.consensus.RaftMessage.VotePhase;
 import io.cinnabar.consensus.RaftMessage.VoteRequest;
 import io.cinnabar.consensus.RaftMessage.VoteResponse;
 import org.jspecify.annotations.Nullable;
 
-/** One phase of an election: asks every peer until it grants, and starts over with a pre-vote after a timeout. */
+/** One phase of an election: asks every voter until it grants, and starts over with a pre-vote after a timeout. */
 abstract sealed class Campaigner implements RoleState permits PreCandidate, Candidate {
     private static final long NEVER = Long.MAX_VALUE;
 
     final RaftContext context;
     private final VoteRequest request;
     private final long timeoutMillis;
-    private final @Nullable VoteResponse[] responses;
+    private final @Nullable VoteResponse[] responses = new VoteResponse[ReplicaSet.ID_LIMIT];
     private long deadlineMillis = NEVER;
     private long firstRequestMillis;
     private long resendMillis;
@@ -21,7 +22,7 @@ abstract sealed class Campaigner implements RoleState permits PreCandidate, Cand
     Campaigner(RaftContext context, VotePhase phase, long timeoutMillis) {
         this.context = context;
         this.timeoutMillis = timeoutMillis;
-        responses = new VoteResponse[context.replicaCount + 1];
+
         request = new VoteRequest(
                 context.metadata.getTerm(),
                 phase,
@@ -96,7 +97,7 @@ abstract sealed class Campaigner implements RoleState permits PreCandidate, Cand
         }
         if (context.getNowMillis() >= resendMillis) {
             resendMillis = context.getNowMillis() + context.settings.getRetryMillis();
-            for (int peerId : context.peerIds) {
+            for (int peerId : context.listVotingPeerIds()) {
                 if (getGrant(peerId) == null) {
                     context.send(peerId, request);
                 }

@@ -1,10 +1,13 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.Membership;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.consensus.RaftMessage.LogSuffix;
 import io.cinnabar.consensus.RaftMessage.VotePhase;
 import io.cinnabar.consensus.RaftMessage.VoteResponse;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -20,20 +23,21 @@ import java.util.List;
  */
 final class Candidate extends Campaigner {
     private static final class Tally {
-        int voteCount;
-        int confirmedVoteCount;
-        int copyVoteCount;
-        int silentCount;
+        final BitSet voteIds = new BitSet();
+        final BitSet confirmedVoteIds = new BitSet();
+        final BitSet copyVoteIds = new BitSet();
         /** The silent peers that answered the pre-vote. */
-        int expectedVoteCount;
+        final BitSet expectedVoteIds = new BitSet();
+
+        int silentCount;
 
         boolean isRefusedByVoter;
         boolean hasChangedEpoch;
 
-        void addVote(VotingState voterState) {
-            voteCount++;
-            confirmedVoteCount += voterState == VotingState.CONFIRMED ? 1 : 0;
-            copyVoteCount += voterState == VotingState.UNCONFIRMED_COPY ? 1 : 0;
+        void addVote(int voterId, VotingState voterState) {
+            voteIds.set(voterId);
+            confirmedVoteIds.set(voterId, voterState == VotingState.CONFIRMED);
+            copyVoteIds.set(voterId, voterState == VotingState.UNCONFIRMED_COPY);
         }
     }
 
@@ -61,7 +65,7 @@ final class Candidate extends Campaigner {
                 : suffix.getLast().index() == message.previousIndex()
                         && suffix.getLast().term() == message.previousTerm();
         if (message.ballotId() == getBallotId() && isContinuation) {
-            message.entries().forEach(entry -> ControlPayloads.verifyMembership(entry, context.replicaCount));
+
             suffix.addAll(message.entries());
         }
     }
@@ -89,13 +93,13 @@ final class Candidate extends Campaigner {
     @Override
     void countVotes() {
         Tally tally = new Tally();
-        tally.addVote(context.guard.getVotingState());
-        for (int peerId : context.peerIds) {
+        tally.addVote(context.replicaId, context.guard.getVotingState());
+        for (int peerId : context.listVotingPeerIds()) {
             VoteResponse preResponse = preVote.getResponse(peerId);
             VoteResponse response = getResponse(peerId);
             if (response == null || response.votingState() == VotingState.PROBING) {
                 tally.silentCount++;
-                tally.expectedVoteCount += preResponse != null ? 1 : 0;
+                tally.expectedVoteIds.set(peerId, preResponse != null);
                 continue;
             }
             boolean isSameEpoch = preResponse != null && preResponse.restartEpoch() == response.restartEpoch();
@@ -103,7 +107,7 @@ final class Candidate extends Campaigner {
             if (!response.isGranted()) {
                 tally.isRefusedByVoter |= response.votingState().isVoting();
             } else if (isSameEpoch) {
-                tally.addVote(response.votingState());
+                tally.addVote(peerId, response.votingState());
             }
         }
         if (isElected(tally)) {
@@ -116,33 +120,34 @@ final class Candidate extends Campaigner {
 
     private boolean isElected(Tally tally) {
         isInGracePeriod = false;
-        if (tally.confirmedVoteCount >= context.quorumSize) {
+        Membership membership = context.getMembership();
+        if (membership.isQuorum(tally.confirmedVoteIds::get)) {
             return true;
         }
-        if (tally.isRefusedByVoter || tally.voteCount < context.quorumSize) {
+        if (tally.isRefusedByVoter || !membership.isQuorum(tally.voteIds::get)) {
             return false;
         }
-        if (tally.voteCount - tally.copyVoteCount < context.quorumSize) {
+        if (!membership.isQuorum(id -> tally.voteIds.get(id) && !tally.copyVoteIds.get(id))) {
             return tally.silentCount == 0 && !tally.hasChangedEpoch;
         }
         long waitedMillis = getMillisSinceQuorum();
         // A refusal needs a sync too, so a peer that answered the pre-vote gets twice the time that the majority took.
         long graceMillis = context.getGraceMillis()
                 + 2L * context.getWitnessRoundTripMillis()
-                + (tally.expectedVoteCount > 0 ? getQuorumLatencyMillis() : 0);
+                + (tally.expectedVoteIds.isEmpty() ? 0 : getQuorumLatencyMillis());
         isInGracePeriod = tally.silentCount > 0 && waitedMillis < graceMillis;
         return !isInGracePeriod;
     }
 
     private boolean isLost(Tally tally) {
-        int usableVoteCount = tally.isRefusedByVoter ? tally.confirmedVoteCount : tally.voteCount;
-        return usableVoteCount + tally.expectedVoteCount < context.quorumSize;
+        BitSet usableIds = tally.isRefusedByVoter ? tally.confirmedVoteIds : tally.voteIds;
+        return !context.getMembership().isQuorum(id -> usableIds.get(id) || tally.expectedVoteIds.get(id));
     }
 
     private void becomeLeader() {
         LogClock clock = new LogClock(context);
-        long[] maxReadings = new long[context.replicaCount];
-        for (int peerId : context.peerIds) {
+        long[] maxReadings = new long[ReplicaSet.ID_LIMIT];
+        for (int peerId : context.listVotingPeerIds()) {
             VoteResponse response = getResponse(peerId);
             if (response != null) {
                 observeWallClock(clock, maxReadings, peerId, response.wallMillis());
@@ -157,6 +162,6 @@ final class Candidate extends Campaigner {
     private void observeWallClock(LogClock clock, long[] maxReadings, int replicaId, long wallMillis) {
         long extrapolatedMillis = preVote.extrapolateWallMillis(replicaId);
         clock.observeWallClock(replicaId, Math.min(wallMillis, extrapolatedMillis), 0);
-        maxReadings[replicaId - 1] = extrapolatedMillis == 0 ? 0 : Math.max(wallMillis, extrapolatedMillis);
+        maxReadings[replicaId] = extrapolatedMillis == 0 ? 0 : Math.max(wallMillis, extrapolatedMillis);
     }
 }

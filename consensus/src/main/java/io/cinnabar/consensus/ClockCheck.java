@@ -3,6 +3,7 @@ package io.cinnabar.consensus;
 import static io.cinnabar.consensus.LogClock.STEP_THRESHOLD_MILLIS;
 import static io.cinnabar.consensus.LogTimeBound.UNBOUNDED;
 
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.consensus.RaftMessage.ClockResponse;
 import java.util.Arrays;
 
@@ -25,7 +26,7 @@ final class ClockCheck {
     private final long minPlausibleReading;
     private final long startMillis;
 
-    /** By id - 1, the most that each wall clock exceeds {@link LogTimeBound#getMaxElapsedMillis}, so no reading ages. */
+    /** By id, the most that each wall clock exceeds {@link LogTimeBound#getMaxElapsedMillis}, so no reading ages. */
     private final long[] wallOffsets;
 
     private final boolean[] isProvenWrong;
@@ -49,9 +50,9 @@ final class ClockCheck {
         startMillis = context.getNowMillis();
         unboundedMillis = startMillis;
         nextRequestMillis = bound.getMaxElapsedMillis();
-        wallOffsets = new long[context.replicaCount];
-        isProvenWrong = new boolean[context.replicaCount];
-        answeredRequestMillis = new long[context.replicaCount];
+        wallOffsets = new long[ReplicaSet.ID_LIMIT];
+        isProvenWrong = new boolean[ReplicaSet.ID_LIMIT];
+        answeredRequestMillis = new long[ReplicaSet.ID_LIMIT];
         Arrays.fill(wallOffsets, UNBOUNDED);
         Arrays.fill(answeredRequestMillis, nextRequestMillis);
     }
@@ -62,15 +63,15 @@ final class ClockCheck {
 
     /** @param maxReading the most that the replica's wall clock shows now */
     void observeWallClock(int replicaId, long maxReading) {
-        wallOffsets[replicaId - 1] = maxReading - bound.getMaxElapsedMillis();
-        isProvenWrong[replicaId - 1] = isImplausible(maxReading);
+        wallOffsets[replicaId] = maxReading - bound.getMaxElapsedMillis();
+        isProvenWrong[replicaId] = isImplausible(maxReading);
     }
 
     void handleResponse(int from, ClockResponse response) {
-        if (response.requestMillis() < answeredRequestMillis[from - 1]) {
+        if (response.requestMillis() < answeredRequestMillis[from]) {
             return;
         }
-        answeredRequestMillis[from - 1] = response.requestMillis();
+        answeredRequestMillis[from] = response.requestMillis();
         observeWallClock(from, response.wallMillis() + bound.getMaxElapsedMillis() - response.requestMillis());
         if (response.maxLogTime() != UNBOUNDED) {
             long maxLogTime = Math.max(response.maxLogTime(), response.minLogTime());
@@ -82,7 +83,7 @@ final class ClockCheck {
     void requestReadings() {
         if (bound.getMaxElapsedMillis() >= nextRequestMillis) {
             nextRequestMillis = bound.getMaxElapsedMillis() + context.settings.getRetryMillis();
-            for (int peerId : context.peerIds) {
+            for (int peerId : context.getPeerIds()) {
                 bound.sendRequest(peerId);
             }
         }
@@ -122,32 +123,23 @@ final class ClockCheck {
 
     /** A majority includes a correct clock. The lowest readings form it, so those that are proven wrong count. */
     private long computeWallBound() {
-        return bound.extrapolateOffset(context.getQuorumValue(wallOffsets.clone()));
+        return bound.extrapolateOffset(context.getClockVoters().getMajorityValue(id -> wallOffsets[id]));
     }
 
     private boolean hasMajorityNear(long time) {
-        int clockCount = 0;
-        for (int offset = 0; offset < wallOffsets.length; offset++) {
-            if (isProvenWrong[offset]
-                    || Math.abs(bound.extrapolateOffset(wallOffsets[offset]) - time) <= TOLERANCE_MILLIS) {
-                clockCount++;
-            }
-        }
-        return clockCount >= context.quorumSize;
+        return context.getClockVoters()
+                .hasMajority(id -> isProvenWrong[id]
+                        || Math.abs(bound.extrapolateOffset(wallOffsets[id]) - time) <= TOLERANCE_MILLIS);
     }
 
     /** Counts connected replicas only. Each clock that is proven wrong lowers the number that a step needs. */
     private boolean mayMajorityBeAhead(long logTime, boolean countsMissing) {
-        int clockCount = 0;
-        for (int offset = 0; offset < wallOffsets.length; offset++) {
-            long reading = bound.extrapolateOffset(wallOffsets[offset]);
+        return context.getClockVoters().hasMajority(id -> {
+            long reading = bound.extrapolateOffset(wallOffsets[id]);
             boolean isAhead = reading == UNBOUNDED
                     ? countsMissing
-                    : reading > logTime + STEP_THRESHOLD_MILLIS || isProvenWrong[offset];
-            if (isAhead && (offset + 1 == context.replicaId || context.isKnownConnected(offset + 1))) {
-                clockCount++;
-            }
-        }
-        return clockCount >= context.quorumSize;
+                    : reading > logTime + STEP_THRESHOLD_MILLIS || isProvenWrong[id];
+            return isAhead && (id == context.replicaId || context.isKnownConnected(id));
+        });
     }
 }

@@ -1,8 +1,8 @@
 package io.cinnabar.consensus;
 
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Measures how far the running wall clocks drift from the leader's monotonic clock, which a time daemon slews by up to
@@ -19,7 +19,7 @@ final class ClockDrift {
     private static final long TOLERANCE_MILLIS = 30;
 
     private final RaftContext context;
-    private final PeerClock[] clocks;
+    private final Map<Integer, PeerClock> clocksById = new HashMap<>();
     private long windowEndMillis;
 
     /** The first round of this window, and a time at which it had not started. */
@@ -29,15 +29,14 @@ final class ClockDrift {
 
     ClockDrift(RaftContext context) {
         this.context = context;
-        clocks = new PeerClock[context.replicaCount];
-        Arrays.setAll(clocks, _ -> new PeerClock());
     }
 
     void observeWallClock(int peerId, long wallMillis, long round) {
         if (round >= firstRound) {
-            clocks[peerId - 1].narrowOffset(
-                    wallMillis - Math.max(getMonotonicMillis(), firstRoundMillis) - TOLERANCE_MILLIS,
-                    wallMillis - firstRoundMillis + TOLERANCE_MILLIS);
+            getClock(peerId)
+                    .narrowOffset(
+                            wallMillis - Math.max(getMonotonicMillis(), firstRoundMillis) - TOLERANCE_MILLIS,
+                            wallMillis - firstRoundMillis + TOLERANCE_MILLIS);
         }
     }
 
@@ -52,7 +51,7 @@ final class ClockDrift {
         long driftMillis = 0;
         if (firstRound == Long.MAX_VALUE || nowMillis >= windowEndMillis) {
             driftMillis = selectDriftMillis(isNearLogTime);
-            Arrays.stream(clocks).forEach(PeerClock::endWindow);
+            clocksById.values().forEach(PeerClock::endWindow);
             windowEndMillis = nowMillis + WINDOW_MILLIS;
             firstRound = nextRound;
         }
@@ -68,24 +67,29 @@ final class ClockDrift {
      */
     private long selectDriftMillis(IntPredicate isNearLogTime) {
         long[] drifts = listSortedDrifts(_ -> true);
-        if (drifts.length < context.quorumSize) {
+        int majorityCount = context.getClockVoters().getMajorityCount();
+        if (drifts.length < majorityCount) {
             return 0;
         }
         long[] nearDrifts = listSortedDrifts(isNearLogTime);
         long[] candidates = nearDrifts.length > 0 ? nearDrifts : drifts;
         return Math.clamp(
                 candidates[(candidates.length - 1) / 2],
-                drifts[drifts.length - context.quorumSize],
-                drifts[context.quorumSize - 1]);
+                drifts[drifts.length - majorityCount],
+                drifts[majorityCount - 1]);
     }
 
     private long[] listSortedDrifts(IntPredicate isSelected) {
-        return IntStream.rangeClosed(1, clocks.length)
-                .filter(replicaId -> replicaId == context.replicaId || clocks[replicaId - 1].hasReading)
+        return context.getClockVoters().stream()
+                .filter(replicaId -> replicaId == context.replicaId || getClock(replicaId).hasReading)
                 .filter(isSelected)
-                .mapToLong(replicaId -> clocks[replicaId - 1].getSlewMillis())
+                .mapToLong(replicaId -> getClock(replicaId).getSlewMillis())
                 .sorted()
                 .toArray();
+    }
+
+    private PeerClock getClock(int replicaId) {
+        return clocksById.computeIfAbsent(replicaId, _ -> new PeerClock());
     }
 
     private long getMonotonicMillis() {

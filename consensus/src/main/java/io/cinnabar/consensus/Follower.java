@@ -2,7 +2,6 @@ package io.cinnabar.consensus;
 
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
-import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
 
 /** Accepts the leader's entries, and sends at most one cumulative response per flush. */
@@ -117,9 +116,7 @@ final class Follower implements RoleState {
                 ? endIndex >= log.getBaseIndex()
                 : log.contains(previousIndex, request.previousTerm());
         if (isMatch) {
-            for (LogEntry entry : request.entries()) {
-                ControlPayloads.verifyMembership(entry, context.replicaCount);
-            }
+
             log.merge(request.entries());
             verifiedIndex = Math.max(verifiedIndex, endIndex);
         } else if (previousIndex > log.getCommitIndex() && previousIndex <= log.getLastIndex()) {

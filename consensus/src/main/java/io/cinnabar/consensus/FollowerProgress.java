@@ -229,7 +229,7 @@ final class FollowerProgress {
     }
 
     boolean canLead() {
-        return isVoting && isActive() && isReplicating();
+        return isVoting && context.isVoter(replicaId) && isActive() && isReplicating();
     }
 
     /** Returns the index through which this follower does not need the leader's tail. */
@@ -278,6 +278,7 @@ final class FollowerProgress {
     }
 
     FollowerStatus getStatus() {
-        return new FollowerStatus(replicaId, matchIndex, isActive(), isVoting, hasGap, isReplicating());
+        return new FollowerStatus(
+                replicaId, matchIndex, isActive(), isVoting && context.isVoter(replicaId), hasGap, isReplicating());
     }
 }

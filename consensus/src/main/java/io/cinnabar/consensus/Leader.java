@@ -1,14 +1,19 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.Membership;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.consensus.RaftMessage.ReadIndexRequest;
 import io.cinnabar.consensus.RaftMessage.ReadIndexResponse;
 import io.cinnabar.consensus.RaftMessage.TimeoutNow;
+import io.cinnabar.protocol.admin.MembershipStatus.Phase;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +33,9 @@ final class Leader implements RoleState {
     private final RaftContext context;
     private final LogTail log;
     private final LogClock clock;
-    private final FollowerProgress[] followers;
-    private final long[] quorumValues;
+    private final MembershipChange change;
+
+    private final List<FollowerProgress> followers = new ArrayList<>();
     private final ArrayDeque<UnconfirmedRead> unconfirmedReads = new ArrayDeque<>();
     private final long firstIndexOfTerm;
 
@@ -49,6 +55,7 @@ final class Leader implements RoleState {
     private long diskReadyIndex;
     private @Nullable FollowerProgress transferTarget;
     private long transferDeadlineMillis;
+    private long nextHandOverMillis;
 
     Leader(RaftContext context, LogClock clock) {
         this.context = context;
@@ -56,12 +63,58 @@ final class Leader implements RoleState {
         log = context.log;
         roundTimer = new QuorumTimer(context, 2);
         commitTimer = new QuorumTimer(context, 4);
-        quorumValues = new long[context.replicaCount];
-        followers = new FollowerProgress[context.peerIds.length];
-        for (int offset = 0; offset < followers.length; offset++) {
-            followers[offset] = new FollowerProgress(context, context.peerIds[offset]);
+        change = new MembershipChange(context, clock);
+        // A stable membership is stamped only when it changes, which saves each election a metadata write.
+        if (context.getMembership().getPhase() != Phase.STABLE) {
+            change.stampMembership(context.getMembership().stamp(context.metadata.getTerm()));
         }
-        firstIndexOfTerm = append(EntryType.MEMBERSHIP, ControlPayloads.encodeMembership(context.replicaCount));
+        updateFollowers();
+        firstIndexOfTerm = append(EntryType.MEMBERSHIP, ControlPayloads.encodeMembership(context.getMembership()));
+    }
+
+    private void updateFollowers() {
+        ReplicaSet members = context.getMembership().getMembers();
+        followers.removeIf(follower -> !members.contains(follower.getReplicaId()));
+        for (int peerId : context.getPeerIds()) {
+            if (findFollower(peerId) == null) {
+                followers.add(new FollowerProgress(context, peerId));
+            }
+        }
+    }
+
+    /** Puts the own membership above one that an earlier leader created and did not establish. */
+    void supersedeMembership() {
+        changeMembership(context.getMembership().stamp(context.metadata.getTerm()));
+    }
+
+    void changeMembership(Membership membership) {
+        change.stampMembership(membership);
+        updateFollowers();
+        transferTarget = null;
+        append(EntryType.TIME, EMPTY_PAYLOAD);
+        isBroadcastDue = true;
+    }
+
+    MembershipChange getChange() {
+        return change;
+    }
+
+    /** A leader is always a voter of its own membership, so one that leaves hands the joint membership over. */
+    private void advanceChange() {
+        if (transferTarget != null || !clock.isEstablished()) {
+            return;
+        }
+        if (change.canAdvance()) {
+            changeMembership(context.getMembership().advance());
+        } else if (change.needsOtherLeader() && context.getNowMillis() >= nextHandOverMillis) {
+            // A transfer that fails refuses proposals for one timeout.
+            nextHandOverMillis = context.getNowMillis() + 4 * context.getLeaderTimeoutMillis();
+            ReplicaSet targetVoters = context.getMembership().getTargetVoters();
+            followers.stream()
+                    .filter(follower -> targetVoters.contains(follower.getReplicaId()) && follower.canLead())
+                    .max(Comparator.comparingLong(FollowerProgress::getGapFreeMatchIndex))
+                    .ifPresent(follower -> startTransfer(follower.getReplicaId()));
+        }
     }
 
     @Override
@@ -79,7 +132,10 @@ final class Leader implements RoleState {
     }
 
     void expediteCommit(int peerId, long index) {
-        getFollower(peerId).expediteCommit(index);
+        FollowerProgress follower = findFollower(peerId);
+        if (follower != null) {
+            follower.expediteCommit(index);
+        }
     }
 
     private boolean canPropose() {
@@ -94,7 +150,10 @@ final class Leader implements RoleState {
     }
 
     void handleAppendResponse(int from, AppendResponse response) {
-        FollowerProgress follower = getFollower(from);
+        FollowerProgress follower = findFollower(from);
+        if (follower == null) {
+            return;
+        }
         if (!follower.isKnownIncarnation(response)) {
             if (!follower.isLaterIncarnation(response)) {
                 return;
@@ -103,6 +162,7 @@ final class Leader implements RoleState {
             long joinIndex = response.votingState() == VotingState.STALE
                     ? append(EntryType.INCARNATION, ControlPayloads.encodeIncarnation(from, response.incarnation()))
                     : log.getLastIndex();
+            change.revokeConsent(from);
             follower.startIncarnation(response.incarnation(), joinIndex, ++round);
         }
         if (follower.update(response, round + 1)) {
@@ -130,18 +190,22 @@ final class Leader implements RoleState {
 
     /** Stops accepting proposals until the target holds the whole log (Raft dissertation section 3.10). */
     boolean startTransfer(int targetId) {
-        if (targetId == context.replicaId || !getFollower(targetId).canLead()) {
+        FollowerProgress target = findFollower(targetId);
+        if (target == null || !target.canLead()) {
             return false;
         }
-        transferTarget = getFollower(targetId);
+        transferTarget = target;
         transferDeadlineMillis = context.getNowMillis() + context.getLeaderTimeoutMillis();
         return true;
     }
 
     @Override
     public void onPeerConnected(int peerId) {
-        round++;
-        getFollower(peerId).onConnected();
+        FollowerProgress follower = findFollower(peerId);
+        if (follower != null) {
+            round++;
+            follower.onConnected();
+        }
     }
 
     @Override
@@ -167,6 +231,7 @@ final class Leader implements RoleState {
             transferTarget = null;
         }
         transferIfDiskStalls();
+        advanceChange();
         if (clock.isOwnClockUnstable()) {
             transferToCurrentFollower();
         }
@@ -189,17 +254,19 @@ final class Leader implements RoleState {
      */
     private boolean checkCommitStall() {
         long progress = log.getCommitIndex();
-        int usablePeerCount = 0;
+
         for (FollowerProgress follower : followers) {
-            progress += follower.measureCatchUp();
-            usablePeerCount += follower.isLagging() ? 0 : 1;
+            progress += context.isVoter(follower.getReplicaId()) ? follower.measureCatchUp() : 0;
         }
         if (progress > previousProgress) {
             commitTimer.restartTimeout();
         }
         previousProgress = progress;
         commitTimer.update(log.getCommitIndex(), log.getLastIndex());
-        return commitTimer.isExpired() && usablePeerCount >= context.quorumSize;
+        return commitTimer.isExpired()
+                && context.getMembership()
+                        .isQuorum(id ->
+                                id != context.replicaId && !getFollower(id).isLagging());
     }
 
     /** Hands over when the followers commit without this leader, whose disk has synced nothing for a long time. */
@@ -253,6 +320,7 @@ final class Leader implements RoleState {
         long gapFreeIndex = getQuorumValue(ownIndex, FollowerProgress::getGapFreeMatchIndex);
         if (gapFreeIndex >= firstIndexOfTerm) {
             log.advanceSkipPoint(gapFreeIndex);
+            change.observeGapFreeIndex(gapFreeIndex);
         }
     }
 
@@ -291,11 +359,8 @@ final class Leader implements RoleState {
     }
 
     private long getQuorumValue(long ownValue, ToLongFunction<FollowerProgress> followerValue) {
-        for (int offset = 0; offset < followers.length; offset++) {
-            quorumValues[offset] = followerValue.applyAsLong(followers[offset]);
-        }
-        quorumValues[followers.length] = ownValue;
-        return context.getQuorumValue(quorumValues);
+        return context.getMembership()
+                .getQuorumValue(id -> id == context.replicaId ? ownValue : followerValue.applyAsLong(getFollower(id)));
     }
 
     /** Returns the index through which no follower needs the tail. */
@@ -308,11 +373,20 @@ final class Leader implements RoleState {
     }
 
     List<FollowerStatus> getFollowerStatuses() {
-        return Arrays.stream(followers).map(FollowerProgress::getStatus).toList();
+        return followers.stream().map(FollowerProgress::getStatus).toList();
     }
 
     private FollowerProgress getFollower(int peerId) {
-        context.requirePeer(peerId);
-        return followers[peerId < context.replicaId ? peerId - 1 : peerId - 2];
+        return Objects.requireNonNull(findFollower(peerId));
+    }
+
+    /** Returns null unless {@code peerId} is another member. */
+    private @Nullable FollowerProgress findFollower(int peerId) {
+        for (FollowerProgress follower : followers) {
+            if (follower.getReplicaId() == peerId) {
+                return follower;
+            }
+        }
+        return null;
     }
 }

@@ -1,6 +1,8 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.ReplicaSet;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +28,7 @@ final class LogClock {
     private static final long IMPLAUSIBLE_LAG_MILLIS = 60_000;
 
     private final RaftContext context;
-    /** The last reading of each replica, by id - 1, or 0. Readings are not extrapolated. */
+    /** The last reading of each replica, by id, or 0. Readings are not extrapolated. */
     private final long[] wallReadings;
 
     /** The round that each reading answered, so it was taken after that round had started. */
@@ -37,7 +39,7 @@ final class LogClock {
     /** For each clock in {@link #isAhead}, the first round that started after it was seen ahead. */
     private final long[] confirmationRounds;
 
-    /** When each replica last answered, by id - 1. */
+    /** When each replica last answered, by id. */
     private final long[] responseMillis;
 
     private final ClockDrift drift;
@@ -54,23 +56,23 @@ final class LogClock {
 
     LogClock(RaftContext context) {
         this.context = context;
-        wallReadings = new long[context.replicaCount];
-        readingRounds = new long[context.replicaCount];
-        isAhead = new boolean[context.replicaCount];
-        confirmationRounds = new long[context.replicaCount];
-        responseMillis = new long[context.replicaCount];
+        wallReadings = new long[ReplicaSet.ID_LIMIT];
+        readingRounds = new long[ReplicaSet.ID_LIMIT];
+        isAhead = new boolean[ReplicaSet.ID_LIMIT];
+        confirmationRounds = new long[ReplicaSet.ID_LIMIT];
+        responseMillis = new long[ReplicaSet.ID_LIMIT];
         Arrays.fill(responseMillis, context.getNowMillis());
         drift = new ClockDrift(context);
     }
 
     /** @param round 0 for a reading from the election */
     void observeWallClock(int replicaId, long wallMillis, long round) {
-        if (round >= readingRounds[replicaId - 1]) {
-            wallReadings[replicaId - 1] = wallMillis;
-            readingRounds[replicaId - 1] = round;
+        if (round >= readingRounds[replicaId]) {
+            wallReadings[replicaId] = wallMillis;
+            readingRounds[replicaId] = round;
         }
         if (replicaId != context.replicaId) {
-            responseMillis[replicaId - 1] = context.getNowMillis();
+            responseMillis[replicaId] = context.getNowMillis();
             drift.observeWallClock(replicaId, wallMillis, round);
         }
     }
@@ -78,7 +80,7 @@ final class LogClock {
     /**
      * Continues from the log, once the clocks of this replica and of its voters have been observed.
      *
-     * @param maxReadings by id - 1, the most that each clock shows now, or 0; a vote can be of any age
+     * @param maxReadings by id, the most that each clock shows now, or 0; a vote can be of any age
      */
     void start(long[] maxReadings) {
         // Only a process that may follow an outage lets the log lower the number of clocks that a step needs.
@@ -89,19 +91,27 @@ final class LogClock {
         timeMillis = (double) Math.max(context.getExtrapolatedLogTime(), selectStartReading());
         lastNanos = context.getMonotonicNanos();
         lastJumpMillis = context.timeBound.getJumpMillis();
-        boolean hasJumped = context.getWallMillis() - wallReadings[context.replicaId - 1] > STEP_THRESHOLD_MILLIS;
-        for (int peerId : context.peerIds) {
-            if (maxReadings[peerId - 1] != 0 && !hasJumped) {
-                firstCheck.observeWallClock(peerId, maxReadings[peerId - 1]);
+        boolean hasJumped = context.getWallMillis() - wallReadings[context.replicaId] > STEP_THRESHOLD_MILLIS;
+        for (int peerId : context.getPeerIds()) {
+            if (maxReadings[peerId] != 0 && !hasJumped) {
+                firstCheck.observeWallClock(peerId, maxReadings[peerId]);
             }
         }
         advanceCheck(firstCheck);
-        if (Arrays.stream(wallReadings).anyMatch(this::isFarFromLogTime)) {
+        if (streamReadings().anyMatch(this::isFarFromLogTime)) {
             LOGGER.warn(
-                    "wall clocks differ from logTime={}: wallMillis={} by replica id, 0 if unknown",
+                    "wall clocks differ from logTime={}: wallMillis={} in the order of the ids, 0 if unknown",
                     getLogTime(),
-                    Arrays.toString(wallReadings));
+                    Arrays.toString(streamReadings().toArray()));
         }
+    }
+
+    private LongStream streamReadings() {
+        return context.getClockVoters().stream().mapToLong(id -> wallReadings[id]);
+    }
+
+    private long getMajorityReading() {
+        return context.getClockVoters().getMajorityValue(id -> wallReadings[id]);
     }
 
     private boolean isAheadOfLogTime(long reading) {
@@ -118,13 +128,13 @@ final class LogClock {
      * may be ahead, the highest that cannot be ahead.
      */
     private long selectStartReading() {
-        int maxWrongCount = context.quorumSize - 1 - countImplausibleReadings();
-        long[] plausibleReadings = Arrays.stream(wallReadings)
+        int maxWrongCount = context.getClockVoters().getMajorityCount() - 1 - countImplausibleReadings();
+        long[] plausibleReadings = streamReadings()
                 .filter(reading -> reading != 0 && !isImplausible(reading))
                 .sorted()
                 .toArray();
         int rank = Math.min(maxWrongCount, plausibleReadings.length - 1 - maxWrongCount);
-        return rank >= 0 ? plausibleReadings[rank] : context.getQuorumValue(wallReadings.clone());
+        return rank >= 0 ? plausibleReadings[rank] : getMajorityReading();
     }
 
     private boolean isImplausible(long reading) {
@@ -132,7 +142,7 @@ final class LogClock {
     }
 
     private int countImplausibleReadings() {
-        return (int) Arrays.stream(wallReadings).filter(this::isImplausible).count();
+        return (int) streamReadings().filter(this::isImplausible).count();
     }
 
     /** @param nextRound a round that has not started yet */
@@ -140,12 +150,12 @@ final class LogClock {
         double elapsedMillis = Math.max(0, context.getMonotonicNanos() - lastNanos) / 1e6;
         lastNanos = context.getMonotonicNanos();
         pendingDriftMillis +=
-                (double) drift.collectDriftMillis(nextRound, replicaId -> isNearLogTime(wallReadings[replicaId - 1]));
+                (double) drift.collectDriftMillis(nextRound, replicaId -> isNearLogTime(wallReadings[replicaId]));
         double maxDriftMillis = MAX_DRIFT_RATE * elapsedMillis;
         double driftMillis = Math.clamp(pendingDriftMillis, -maxDriftMillis, maxDriftMillis);
         pendingDriftMillis -= driftMillis;
         timeMillis += elapsedMillis + driftMillis;
-        if (context.timeBound.getJumpMillis() != lastJumpMillis && context.replicaCount > 1) {
+        if (context.timeBound.getJumpMillis() != lastJumpMillis && !context.isAlone()) {
             lastJumpMillis = context.timeBound.getJumpMillis();
             jumpCount++;
             check = check != null ? check : new ClockCheck(context, /* minPlausibleReading= */ 0);
@@ -157,7 +167,7 @@ final class LogClock {
         }
         long stepMillis = wallMillis - getLogTime();
         // A single replica has no second clock to tell a jump from a correction.
-        if (stepMillis > STEP_THRESHOLD_MILLIS && context.replicaCount > 1) {
+        if (stepMillis > STEP_THRESHOLD_MILLIS && !context.isAlone()) {
             LOGGER.warn("a majority of wall clocks is ahead, so log time advances by stepMillis={}", stepMillis);
             timeMillis += (double) stepMillis;
             pendingDriftMillis = 0;
@@ -176,15 +186,12 @@ final class LogClock {
 
     private void advanceCheck(ClockCheck pendingCheck) {
         boolean wasUnsynchronized = pendingCheck.isUnsynchronized();
-        long establishedTime =
-                context.replicaCount == 1 ? getLogTime() : pendingCheck.findEstablishedTime(getLogTime());
+        long establishedTime = context.isAlone() ? getLogTime() : pendingCheck.findEstablishedTime(getLogTime());
         if (establishedTime != ClockCheck.NOT_ESTABLISHED) {
             timeMillis = Math.max(timeMillis, (double) establishedTime);
             // Each extrapolation omits some delay. Beside a slow clock no majority corrects it, so it would add up.
-            long nearReading = Arrays.stream(wallReadings)
-                    .filter(this::isNearLogTime)
-                    .min()
-                    .orElse(0);
+            long nearReading =
+                    streamReadings().filter(this::isNearLogTime).min().orElse(0);
             timeMillis = Math.max(timeMillis, (double) nearReading);
             context.timeBound.setEstablishedTime(getLogTime());
             check = null;
@@ -194,9 +201,9 @@ final class LogClock {
         pendingCheck.requestReadings();
         if (pendingCheck.isUnsynchronized() && !wasUnsynchronized) {
             LOGGER.warn(
-                    "requests are refused until a majority of wall clocks agrees: logTime={}, wallMillis={} by replica id, 0 if unknown",
+                    "requests are refused until a majority of wall clocks agrees: logTime={}, wallMillis={} in the order of the ids, 0 if unknown",
                     getLogTime(),
-                    Arrays.toString(wallReadings));
+                    Arrays.toString(streamReadings().toArray()));
         }
     }
 
@@ -212,7 +219,7 @@ final class LogClock {
 
     private boolean isSilent(int replicaId) {
         return replicaId != context.replicaId
-                && context.getNowMillis() - responseMillis[replicaId - 1] >= ClockCheck.RESPONSE_TIMEOUT_MILLIS;
+                && context.getNowMillis() - responseMillis[replicaId] >= ClockCheck.RESPONSE_TIMEOUT_MILLIS;
     }
 
     /**
@@ -220,13 +227,17 @@ final class LogClock {
      * one slow clock, log time would lose 1% of the silence, and the step at its end would expire holds early.
      */
     private double computeErrorMillis() {
-        double errorMillis = context.getQuorumValue(wallReadings.clone()) - timeMillis;
+        double errorMillis = getMajorityReading() - timeMillis;
         if (errorMillis >= 0) {
             return errorMillis;
         }
-        long[] maxReadings = new long[wallReadings.length];
-        Arrays.setAll(maxReadings, offset -> isSilent(offset + 1) ? Long.MAX_VALUE : wallReadings[offset]);
-        return Math.min(0, context.getQuorumValue(maxReadings) - timeMillis);
+        long maxReading =
+                context.getClockVoters().getMajorityValue(id -> isSilent(id) ? Long.MAX_VALUE : wallReadings[id]);
+        return Math.min(0, maxReading - timeMillis);
+    }
+
+    boolean isFarAhead(int replicaId) {
+        return wallReadings[replicaId] - timeMillis > ClockCheck.TOLERANCE_MILLIS;
     }
 
     ClockState getState() {
@@ -254,37 +265,36 @@ final class LogClock {
      * however late their readings arrive: each must still be ahead after all of them were seen ahead.
      */
     private long findConfirmedWallMillis(long nextRound) {
-        for (int offset = 0; offset < wallReadings.length; offset++) {
-            boolean wasAhead = isAhead[offset];
-            isAhead[offset] = isAheadOfLogTime(getStepReading(offset));
-            if (isAhead[offset] && !wasAhead) {
-                confirmationRounds[offset] = nextRound;
+        int[] voterIds = context.getClockVoters().toArray();
+        for (int id : voterIds) {
+            boolean wasAhead = isAhead[id];
+            isAhead[id] = isAheadOfLogTime(getStepReading(id));
+            if (isAhead[id] && !wasAhead) {
+                confirmationRounds[id] = nextRound;
             }
         }
         // Any of these rounds may confirm a majority, so another clock that keeps crossing the threshold delays
         // nothing.
         long wallMillis = 0;
-        for (int offset = 0; offset < wallReadings.length; offset++) {
-            if (isAhead[offset]) {
-                wallMillis = Math.max(wallMillis, context.getQuorumValue(selectReadings(confirmationRounds[offset])));
+        for (int id : voterIds) {
+            if (isAhead[id]) {
+                wallMillis = Math.max(wallMillis, findReadingSinceRound(confirmationRounds[id]));
             }
         }
         return wallMillis;
     }
 
     /** A clock that is proven wrong supports any step, which lowers the number of other clocks that the step needs. */
-    private long getStepReading(int offset) {
-        return isImplausible(wallReadings[offset]) ? Long.MAX_VALUE : wallReadings[offset];
+    private long getStepReading(int id) {
+        return isImplausible(wallReadings[id]) ? Long.MAX_VALUE : wallReadings[id];
     }
 
-    /** Returns the readings from {@code minRound} on of the clocks that were ahead before it, and 0 for the others. */
-    private long[] selectReadings(long minRound) {
-        long[] readings = new long[wallReadings.length];
-        Arrays.setAll(
-                readings,
-                offset -> isAhead[offset] && confirmationRounds[offset] <= minRound && readingRounds[offset] >= minRound
-                        ? getStepReading(offset)
-                        : 0);
-        return readings;
+    /** Counts only the readings from {@code minRound} on of the clocks that were ahead before it. */
+    private long findReadingSinceRound(long minRound) {
+        return context.getClockVoters()
+                .getMajorityValue(
+                        id -> isAhead[id] && confirmationRounds[id] <= minRound && readingRounds[id] >= minRound
+                                ? getStepReading(id)
+                                : 0);
     }
 }

@@ -1,10 +1,12 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.Membership;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.consensus.RaftMetadata.DiskState;
 
 /**
- * Changes {@link RaftMetadata} and tracks what of it is durable. The term, the vote, the disk state and the force
- * records must be durable before any later message or log write; counters delay nothing.
+ * Changes {@link RaftMetadata} and tracks what of it is durable. The term, the vote, the membership, the disk state
+ * and the force records must be durable before any later message or log write; counters delay nothing.
  */
 final class MetadataWriter {
     private final RaftMetadata metadata;
@@ -19,6 +21,11 @@ final class MetadataWriter {
     private long durableCounter;
     private long writtenCounterMillis;
     private long durableCounterMillis;
+
+    /** The members of which a counter is being written, and is durable. */
+    private ReplicaSet writtenWitnessedIds = ReplicaSet.EMPTY;
+
+    private ReplicaSet durableWitnessedIds = ReplicaSet.EMPTY;
 
     MetadataWriter(RaftMetadata metadata, RaftOutput output) {
         this.metadata = metadata;
@@ -41,6 +48,15 @@ final class MetadataWriter {
             metadata.votedFor = votedFor;
             requireSave();
         }
+    }
+
+    Membership getMembership() {
+        return metadata.membership;
+    }
+
+    void setMembership(Membership membership) {
+        metadata.membership = membership;
+        requireSave();
     }
 
     DiskState getDiskState() {
@@ -117,6 +133,10 @@ final class MetadataWriter {
         }
     }
 
+    boolean hasDurableWitness(int peerId) {
+        return durableWitnessedIds.contains(peerId);
+    }
+
     void saveWitnesses() {
         isSaveRequested |= hasUnsavedWitness;
     }
@@ -130,6 +150,7 @@ final class MetadataWriter {
             isSaveRequested = false;
             hasUnsavedWitness = false;
             writtenCounter = metadata.counter;
+            writtenWitnessedIds = metadata.membership.getMembers().filter(id -> metadata.witnessedCounters[id] > 0);
             writtenCounterMillis = metadata.counterMillis;
             writeStartMillis = nowMillis;
             output.saveMetadata(++writtenSequence, metadata.encode());
@@ -147,6 +168,7 @@ final class MetadataWriter {
         }
         syncedSequence = sequence;
         durableCounter = writtenCounter;
+        durableWitnessedIds = writtenWitnessedIds;
         durableCounterMillis = writtenCounterMillis;
     }
 }

@@ -36,39 +36,35 @@ final class PreCandidate extends Campaigner {
 
     @Override
     void onTimeout() {
-        if (countAnswers() < context.quorumSize) {
+        if (!context.isQuorumWithPeers(this::hasAnswered)) {
             context.backoff.recordUnansweredPreVote();
         }
     }
 
-    private int countAnswers() {
-        int answerCount = 1;
-        for (int peerId : context.peerIds) {
-            answerCount += getResponse(peerId) != null ? 1 : 0;
+    private boolean hasAnswered(int peerId) {
+        return getResponse(peerId) != null;
+    }
+
+    /** The vote of a copy counts only if every voter answers. */
+    private boolean hasGranted(int voterId, boolean countsCopies) {
+        if (voterId == context.replicaId) {
+            return countsCopies || context.guard.getVotingState() != VotingState.UNCONFIRMED_COPY;
         }
-        return answerCount;
+        VoteResponse grant = getGrant(voterId);
+        return grant != null && (countsCopies || grant.votingState() != VotingState.UNCONFIRMED_COPY);
     }
 
     @Override
     void countVotes() {
-        int answerCount = countAnswers();
-        int pendingCount = 0;
-        int grantCount = 1;
-        int copyGrantCount = context.guard.getVotingState() == VotingState.UNCONFIRMED_COPY ? 1 : 0;
-        for (int peerId : context.peerIds) {
-            pendingCount += getResponse(peerId) == null && !context.isDisconnected(peerId) ? 1 : 0;
-            VoteResponse grant = getGrant(peerId);
-            if (grant != null) {
-                grantCount++;
-                copyGrantCount += grant.votingState() == VotingState.UNCONFIRMED_COPY ? 1 : 0;
-            }
-        }
-        if (grantCount - (answerCount == context.replicaCount ? 0 : copyGrantCount) < context.quorumSize) {
+        boolean haveAllAnswered = context.doAllVotingPeersMatch(this::hasAnswered);
+        if (!context.getMembership().isQuorum(voterId -> hasGranted(voterId, haveAllAnswered))) {
             return;
         }
         // Only those that answered count in the election. With one to spare, a slow disk cannot delay it.
-        if (answerCount > context.quorumSize
-                || pendingCount == 0
+        boolean hasSpareAnswer = context.doAllVotingPeersMatch(
+                spareId -> context.isQuorumWithPeers(peerId -> peerId != spareId && hasAnswered(peerId)));
+        if (hasSpareAnswer
+                || context.doAllVotingPeersMatch(peerId -> hasAnswered(peerId) || context.isDisconnected(peerId))
                 || getMillisSinceQuorum() >= context.getStaggerMillis(1) / 2) {
             context.becomeCandidate(this);
         }

@@ -1,6 +1,8 @@
 package io.cinnabar.consensus;
 
 import io.cinnabar.cluster.ClaimKind;
+import io.cinnabar.cluster.Membership;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.consensus.RaftMessage.ClockRequest;
@@ -9,6 +11,7 @@ import io.cinnabar.consensus.RaftMessage.CounterUpdate;
 import io.cinnabar.consensus.RaftMessage.LogSuffix;
 import io.cinnabar.consensus.RaftMessage.ProbeRequest;
 import io.cinnabar.consensus.RaftMessage.ProbeResponse;
+import io.cinnabar.consensus.RaftMessage.PromotionConsent;
 import io.cinnabar.consensus.RaftMessage.ReadIndexRequest;
 import io.cinnabar.consensus.RaftMessage.ReadIndexResponse;
 import io.cinnabar.consensus.RaftMessage.TimeoutNow;
@@ -41,6 +44,7 @@ public final class Raft {
     /**
      * Creates a follower. It produces no output before the first input.
      *
+     * @param replicaCount the number of replicas with which the cluster was formatted
      * @param incarnation random for each start, and not derived from the disk
      * @param seed randomizes election timeouts
      */
@@ -63,6 +67,32 @@ public final class Raft {
         guard.tick();
         context.getRole().tick();
         context.reads.tick();
+    }
+
+    /** Returns the membership in effect. Each message must carry the one that applies in {@link RaftOutput#send}. */
+    public Membership getMembership() {
+        return context.getMembership();
+    }
+
+    /**
+     * Adopts the membership that came with a message, if it is newer. It must precede {@link #receive} of that message.
+     *
+     * @return false if the message must be dropped, because its sender is configured with another number of replicas
+     */
+    public boolean observeMembership(Membership membership) {
+        if (!membership.isNewerThan(getMembership())) {
+            return getMembership().isNewerThan(membership) || getMembership().equals(membership);
+        }
+        observeTerm(membership.getTerm());
+        if (context.getRole() instanceof Leader leader) {
+            leader.supersedeMembership();
+            return true;
+        }
+        if (context.getRole() instanceof Campaigner) {
+            context.becomeFollower();
+        }
+        guard.adoptMembership(membership);
+        return true;
     }
 
     public void receive(int from, RaftMessage message) {
@@ -113,6 +143,11 @@ public final class Raft {
             }
             case ProbeResponse response -> guard.handleProbeResponse(from, response);
             case CounterUpdate update -> guard.handleCounterUpdate(from, update);
+            case PromotionConsent consent -> {
+                if (isCurrentTerm && role instanceof Leader leader) {
+                    leader.getChange().handleConsent(from, consent);
+                }
+            }
             case ClockRequest request -> context.timeBound.handleRequest(from, request);
             case ClockResponse response -> {
                 if (isCurrentTerm) {
@@ -127,6 +162,10 @@ public final class Raft {
         context.requirePeer(peerId);
         context.setConnected(peerId, true);
         guard.probeIfUnanswered(peerId);
+        if (!getMembership().isInitial()) {
+            // A disk from before a change does not probe the voters that it lacks.
+            guard.announceCounter(peerId);
+        }
         context.getRole().onPeerConnected(peerId);
     }
 
@@ -169,6 +208,28 @@ public final class Raft {
     /** Starts a transfer, and returns false unless this is the leader and the target is an up-to-date voter. */
     public boolean transferLeadership(int targetId) {
         return context.getRole() instanceof Leader leader && leader.startTransfer(targetId);
+    }
+
+    /**
+     * Begins a change to {@code targetVoters}, or cancels one whose replicas are still learning if those are the current
+     * voters. This leader and its successors complete it. Does nothing unless this replica is the leader.
+     *
+     * @throws IllegalArgumentException if {@link Membership#requestVoters} does
+     */
+    public void requestVoters(ReplicaSet targetVoters) {
+        if (context.getRole() instanceof Leader leader) {
+            leader.changeMembership(getMembership().requestVoters(getTerm(), targetVoters));
+        }
+    }
+
+    /** Returns a sentence on what a change of membership waits for. It is null unless this replica is the leader. */
+    public @Nullable String describeMembershipWait() {
+        return context.getRole() instanceof Leader leader ? leader.getChange().describeWait() : null;
+    }
+
+    /** While false, this replica consents to no further phase of a change of membership. */
+    public void setFitToVote(boolean isFit) {
+        context.setFitToVote(isFit);
     }
 
     /** Sets which replicas campaign first after the loss of a leader; by default the lowest ids. It decides no vote. */

@@ -1,10 +1,11 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.Membership;
+import io.cinnabar.cluster.ReplicaSet;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +17,7 @@ import org.slf4j.LoggerFactory;
  * PreCandidate -> Candidate     a majority granted the pre-vote
  * Candidate    -> Leader        the votes suffice; PreCandidate after a timeout
  * any          -> Follower      a higher term, a leader, a lost quorum, stalled commits, or a stale disk
+ * Campaigner   -> Follower      a newer membership
  * </pre>
  */
 final class RaftContext {
@@ -42,9 +44,7 @@ final class RaftContext {
 
     final RaftSettings settings;
     final int replicaId;
-    final int replicaCount;
-    final int quorumSize;
-    final int[] peerIds;
+
     final MetadataWriter metadata;
     final LogTail log;
     final RestartGuard guard;
@@ -56,13 +56,15 @@ final class RaftContext {
     private final RaftOutput output;
     private final SplittableRandom random;
     private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
-    private final long[] drainDeadlinesMillis;
+    private final long[] drainDeadlinesMillis = new long[ReplicaSet.ID_LIMIT];
 
     /** By peer id, whether it has ever connected to this process or sent it a message. */
-    private final boolean[] hasContact;
+    private final boolean[] hasContact = new boolean[ReplicaSet.ID_LIMIT];
 
-    /** By replica id, its position in the order of campaigns, from 1. */
-    private final int[] campaignRanks;
+    /** The other members, voters or not. */
+    private int[] peerIds;
+
+    private List<Integer> campaignOrder;
 
     private int roundTripMillis;
     private int witnessRoundTripMillis;
@@ -78,6 +80,7 @@ final class RaftContext {
     private long syncProgressMillis;
     private boolean isCatchingUp;
     private boolean isStateMissing;
+    private boolean isFitToVote = true;
 
     /** The log time of the last entry, and the first tick at which the log ended with that time. */
     private long lastEntryLogTime;
@@ -95,27 +98,21 @@ final class RaftContext {
             RestartState restartState,
             RaftOutput output,
             long seed) {
-        if (replicaCount % 2 == 0 || replicaId < 1 || replicaId > replicaCount) {
-            throw new IllegalArgumentException(
-                    "expected an odd replicaCount=%d and 1 <= replicaId=%d <= it".formatted(replicaCount, replicaId));
+        if (replicaCount % 2 == 0 || replicaId < 1 || replicaId > ReplicaSet.MAX_ID) {
+            throw new IllegalArgumentException("expected an odd replicaCount=%d and 1 <= replicaId=%d <= %d"
+                    .formatted(replicaCount, replicaId, ReplicaSet.MAX_ID));
         }
         this.settings = settings;
-        campaignRanks = IntStream.rangeClosed(0, replicaCount).toArray();
         this.replicaId = replicaId;
-        this.replicaCount = replicaCount;
         this.output = output;
-        quorumSize = replicaCount / 2 + 1;
-        peerIds = new int[replicaCount - 1];
-        for (int offset = 0; offset < peerIds.length; offset++) {
-            peerIds[offset] = offset + 1 < replicaId ? offset + 1 : offset + 2;
-        }
-        hasContact = new boolean[replicaCount + 1];
-        drainDeadlinesMillis = new long[replicaCount + 1];
+
         random = new SplittableRandom(seed);
         // Mixed, so that the id ranges of two starts do not overlap even if their incarnations are consecutive.
         lastUniqueId = new SplittableRandom(incarnation).nextLong();
         log = new LogTail(restartState, output);
         metadata = new MetadataWriter(RaftMetadata.decode(restartState.metadata(), replicaCount), output);
+        peerIds = getMembership().getMembers().without(replicaId).toArray();
+        campaignOrder = getMembership().getVoters().toList();
         if (log.getLastTerm() > metadata.getTerm()) {
             // A checkpoint can reach the disk before its term does.
             metadata.setTermAndVote(log.getLastTerm(), Raft.NO_REPLICA);
@@ -125,7 +122,53 @@ final class RaftContext {
         voter = new Voter(this);
         timeBound = new LogTimeBound(this, incarnation);
         role = new Follower(
-                this, replicaCount == 1 ? 0 : 2L * settings.heartbeatMillis() + getStaggerMillis(replicaId));
+                this, isAlone() ? 0 : 2L * settings.heartbeatMillis() + getStaggerMillis(getCampaignRank(replicaId)));
+    }
+
+    Membership getMembership() {
+        return metadata.getMembership();
+    }
+
+    /** Takes effect at once, and is durable before any later message or log write. */
+    void setMembership(Membership membership) {
+        Membership previous = getMembership();
+        LOGGER.info("replicaId={} has membership={}", replicaId, membership);
+        metadata.setMembership(membership);
+        peerIds = membership.getMembers().without(replicaId).toArray();
+        if (!membership.getVoters().equals(previous.getVoters())) {
+            campaignOrder = membership.getVoters().toList();
+        }
+    }
+
+    /** The caller must not modify the result. */
+    int[] getPeerIds() {
+        return peerIds;
+    }
+
+    int[] listVotingPeerIds() {
+        return getMembership().getVoters().without(replicaId).toArray();
+    }
+
+    boolean isVoter(int memberId) {
+        return getMembership().getVoters().contains(memberId);
+    }
+
+    boolean isAlone() {
+        return peerIds.length == 0;
+    }
+
+    /** Returns whether this replica and the peers that pass {@code isCounted} are a quorum. */
+    boolean isQuorumWithPeers(IntPredicate isCounted) {
+        return getMembership().isQuorum(id -> id == replicaId || isCounted.test(id));
+    }
+
+    boolean doAllVotingPeersMatch(IntPredicate condition) {
+        return getMembership().getVoters().count(id -> id != replicaId && !condition.test(id)) == 0;
+    }
+
+    /** Returns the replicas whose wall clocks decide log time. New voters do so only once they alone are a quorum. */
+    ReplicaSet getClockVoters() {
+        return getMembership().getCurrentVoters();
     }
 
     void advanceTime(long nowNanos, long newWallMillis) {
@@ -212,14 +255,14 @@ final class RaftContext {
         return 2L * roundTripMillis;
     }
 
+    /** Counts from 1. A replica that is no voter comes last. */
     int getCampaignRank(int memberId) {
-        return campaignRanks[memberId];
+        int index = campaignOrder.indexOf(memberId);
+        return 1 + (index >= 0 ? index : campaignOrder.size());
     }
 
     void setCampaignOrder(List<Integer> replicaIds) {
-        for (int index = 0; index < replicaIds.size(); index++) {
-            campaignRanks[replicaIds.get(index)] = index + 1;
-        }
+        campaignOrder = List.copyOf(replicaIds);
     }
 
     void setRoundTrips(int newRoundTripMillis, int newWitnessRoundTripMillis) {
@@ -232,20 +275,13 @@ final class RaftContext {
         return witnessRoundTripMillis;
     }
 
-    /** Returns the highest value that a majority of {@code values}, one per replica, has reached. Sorts the array. */
-    long getQuorumValue(long[] values) {
-        Arrays.sort(values);
-        return values[replicaCount - quorumSize];
-    }
-
     boolean hasCapacityAfter(long index) {
         return log.getByteCount(index, log.getLastIndex()) < settings.maxPendingBytes();
     }
 
     void requirePeer(int peerId) {
-        if (peerId < 1 || peerId > replicaCount || peerId == replicaId) {
-            throw new IllegalArgumentException(
-                    "peerId=%d is no peer of replicaId=%d, replicaCount=%d".formatted(peerId, replicaId, replicaCount));
+        if (peerId < 1 || peerId > ReplicaSet.MAX_ID || peerId == replicaId) {
+            throw new IllegalArgumentException("peerId=%d is no peer of replicaId=%d".formatted(peerId, replicaId));
         }
     }
 
@@ -319,6 +355,14 @@ final class RaftContext {
         isStateMissing = newValue;
     }
 
+    boolean isFitToVote() {
+        return isFitToVote;
+    }
+
+    void setFitToVote(boolean newValue) {
+        isFitToVote = newValue;
+    }
+
     RoleState getRole() {
         return role;
     }
@@ -374,7 +418,8 @@ final class RaftContext {
 
     /** Starts a pre-vote (Raft dissertation section 9.6), unless this replica may not lead. */
     void startPreVote(boolean isTransfer) {
-        if (guard.getVotingState().isVoting()
+        if (isVoter(replicaId)
+                && guard.getVotingState().isVoting()
                 && !isCatchingUp
                 && !isLogStalled()
                 && getNowMillis() >= earliestCampaignMillis) {

@@ -131,6 +131,9 @@ public sealed interface RaftMessage {
             ClockState state)
             implements RaftMessage {}
 
+    /** Tells the leader that the sender is ready for the phase after the membership that it stamped with {@code version}. */
+    record PromotionConsent(long term, int version) implements RaftMessage {}
+
     /** Announces the sender's durable rollback counter, and the wall time that is stored with it. */
     record CounterUpdate(long term, long counter, long counterMillis, ForceRecords forceRecords)
             implements RaftMessage {}

@@ -8,6 +8,7 @@ import io.cinnabar.consensus.RaftMessage.CounterUpdate;
 import io.cinnabar.consensus.RaftMessage.LogSuffix;
 import io.cinnabar.consensus.RaftMessage.ProbeRequest;
 import io.cinnabar.consensus.RaftMessage.ProbeResponse;
+import io.cinnabar.consensus.RaftMessage.PromotionConsent;
 import io.cinnabar.consensus.RaftMessage.ReadIndexRequest;
 import io.cinnabar.consensus.RaftMessage.ReadIndexResponse;
 import io.cinnabar.consensus.RaftMessage.TimeoutNow;
@@ -44,7 +45,8 @@ public final class RaftMessageCodec {
         COUNTER_UPDATE,
         LOG_SUFFIX,
         CLOCK_REQUEST,
-        CLOCK_RESPONSE
+        CLOCK_RESPONSE,
+        PROMOTION_CONSENT
     }
 
     private RaftMessageCodec() {}
@@ -127,6 +129,8 @@ public final class RaftMessageCodec {
                         .writeLong(response.minLogTime())
                         .writeLong(response.maxLogTime())
                         .writeEnum(response.state());
+            case PromotionConsent consent ->
+                writeHeader(writer, Type.PROMOTION_CONSENT, message).writeInt(consent.version());
             case TimeoutNow _ -> writeHeader(writer, Type.TIMEOUT_NOW, message);
             case ReadIndexRequest request ->
                 writeHeader(writer, Type.READ_INDEX_REQUEST, message)
@@ -215,6 +219,7 @@ public final class RaftMessageCodec {
                         reader.readLong(),
                         reader.readLong(),
                         reader.readEnum(ClockState.values()));
+            case PROMOTION_CONSENT -> new PromotionConsent(term, reader.readInt());
             case TIMEOUT_NOW -> new TimeoutNow(term);
             case READ_INDEX_REQUEST -> new ReadIndexRequest(term, reader.readLong(), reader.readLong());
             case READ_INDEX_RESPONSE ->

@@ -1,5 +1,7 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.Membership;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
@@ -30,23 +32,28 @@ public final class RaftMetadata {
     DiskState diskState;
     long counter;
     /** The highest counter received from each peer, by replica id. */
-    final long[] witnessedCounters;
+    final long[] witnessedCounters = new long[ReplicaSet.ID_LIMIT];
 
     /** The wall time of the last force or counter of this disk, or a later one that a peer has witnessed. */
     long counterMillis;
 
     /** The wall time that came with each of {@link #witnessedCounters}. */
-    final long[] witnessedMillis;
+    final long[] witnessedMillis = new long[ReplicaSet.ID_LIMIT];
 
     /** The random id of the last force of this disk. It is 0 without one. */
     long forceId;
 
     ForceRecords forceRecords = ForceRecords.NONE;
 
-    private RaftMetadata(int replicaCount, DiskState diskState) {
+    Membership membership;
+
+    /** The number of replicas with which the cluster was formatted. */
+    private final int formattedCount;
+
+    private RaftMetadata(int formattedCount, DiskState diskState) {
+        this.formattedCount = formattedCount;
         this.diskState = diskState;
-        witnessedCounters = new long[replicaCount + 1];
-        witnessedMillis = new long[replicaCount + 1];
+        membership = Membership.createInitial(formattedCount);
     }
 
     /** Returns the metadata of a replica of a new cluster. It must never be written to a replica that has run. */
@@ -87,6 +94,11 @@ public final class RaftMetadata {
         return decode(metadata, replicaCount).diskState.isStale();
     }
 
+    /** Returns the membership in {@code metadata}, which for an empty disk is the initial one. */
+    public static Membership readMembership(byte[] metadata, int replicaCount) {
+        return decode(metadata, replicaCount).membership;
+    }
+
     static RaftMetadata decode(byte[] bytes, int replicaCount) {
         RaftMetadata metadata = new RaftMetadata(replicaCount, DiskState.STALE);
         if (bytes.length == 0) {
@@ -112,6 +124,13 @@ public final class RaftMetadata {
         }
         metadata.forceId = reader.readLong();
         metadata.forceRecords = ForceRecords.decode(reader);
+        if (reader.getRemaining() > 0) {
+            metadata.membership = Membership.decode(reader);
+            for (int replicaId : metadata.listAddedIds()) {
+                metadata.witnessedCounters[replicaId] = reader.readLong();
+                metadata.witnessedMillis[replicaId] = reader.readLong();
+            }
+        }
         reader.requireEnd();
         return metadata;
     }
@@ -119,19 +138,29 @@ public final class RaftMetadata {
     byte[] encode() {
         ByteWriter writer = new ByteWriter()
                 .writeByte(VERSION)
-                .writeByte(witnessedCounters.length - 1)
+                .writeByte(formattedCount)
                 .writeLong(term)
                 .writeByte(votedFor)
                 .writeEnum(diskState)
                 .writeLong(counter);
-        for (int replicaId = 1; replicaId < witnessedCounters.length; replicaId++) {
+        for (int replicaId = 1; replicaId <= formattedCount; replicaId++) {
             writer.writeLong(witnessedCounters[replicaId]);
         }
         writer.writeLong(counterMillis);
-        for (int replicaId = 1; replicaId < witnessedMillis.length; replicaId++) {
+        for (int replicaId = 1; replicaId <= formattedCount; replicaId++) {
             writer.writeLong(witnessedMillis[replicaId]);
         }
         forceRecords.encode(writer.writeLong(forceId));
+        if (!membership.isInitial()) {
+            membership.encode(writer);
+            for (int replicaId : listAddedIds()) {
+                writer.writeLong(witnessedCounters[replicaId]).writeLong(witnessedMillis[replicaId]);
+            }
+        }
         return writer.finish();
+    }
+
+    private int[] listAddedIds() {
+        return membership.getMembers().filter(id -> id > formattedCount).toArray();
     }
 }

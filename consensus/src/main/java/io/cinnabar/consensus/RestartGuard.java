@@ -1,10 +1,14 @@
 package io.cinnabar.consensus;
 
 import io.cinnabar.cluster.ClaimKind;
+import io.cinnabar.cluster.Membership;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.consensus.RaftMessage.CounterUpdate;
 import io.cinnabar.consensus.RaftMessage.ProbeRequest;
 import io.cinnabar.consensus.RaftMessage.ProbeResponse;
+import io.cinnabar.consensus.RaftMessage.PromotionConsent;
 import io.cinnabar.consensus.RaftMetadata.DiskState;
+import io.cinnabar.protocol.admin.MembershipStatus.Phase;
 import java.time.Instant;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +33,10 @@ final class RestartGuard {
     private final MetadataWriter metadata;
 
     /** By peer id, the highest counter that the peer can have from this disk when it answers the current probe. */
-    private final long[] expectedCounters;
+    private final long[] expectedCounters = new long[ReplicaSet.ID_LIMIT];
 
-    private final boolean[] hasAnswered;
-    private final long[] peerNonces;
+    private final boolean[] hasAnswered = new boolean[ReplicaSet.ID_LIMIT];
+    private final long[] peerNonces = new long[ReplicaSet.ID_LIMIT];
 
     private final long forceId;
 
@@ -42,7 +46,7 @@ final class RestartGuard {
     private long nonce;
     private long incarnation;
     private long restartEpoch;
-    private int answerCount = 1;
+
     private long highestWitnessedCounter;
     private long graceStartMillis = NEVER;
     private boolean hasGraceEnded;
@@ -65,10 +69,8 @@ final class RestartGuard {
         nonce = context.createUniqueId();
         incarnation = context.createUniqueId();
         restartEpoch = context.createUniqueId();
-        expectedCounters = new long[context.replicaCount + 1];
+
         Arrays.fill(expectedCounters, metadata.getCounter());
-        hasAnswered = new boolean[context.replicaCount + 1];
-        peerNonces = new long[context.replicaCount + 1];
 
         forceId = metadata.getForceId();
         expectedMillis = metadata.getCounterMillis();
@@ -100,7 +102,7 @@ final class RestartGuard {
             return VotingState.STALE;
         }
         if (metadata.getDiskState() == DiskState.COPY) {
-            return answerCount == context.replicaCount ? VotingState.UNCONFIRMED_COPY : VotingState.STALE;
+            return haveAllAnswered() ? VotingState.UNCONFIRMED_COPY : VotingState.STALE;
         }
         if (!isProbeComplete) {
             return VotingState.PROBING;
@@ -110,7 +112,30 @@ final class RestartGuard {
 
     /** Such a copy may have lost nothing, so a candidate must not count its answer before it can refuse. */
     boolean isProbingCopy() {
-        return metadata.getDiskState() == DiskState.COPY && answerCount < context.replicaCount;
+        return metadata.getDiskState() == DiskState.COPY && !haveAllAnswered();
+    }
+
+    private boolean haveAllAnswered() {
+        return context.doAllVotingPeersMatch(peerId -> hasAnswered[peerId]);
+    }
+
+    /**
+     * Adopts a newer membership from a peer. A probe that has not ended needs a quorum of the new one, and a new grace
+     * period. A copy that counted stops until all voters of the new one have answered it.
+     */
+    void adoptMembership(Membership membership) {
+        boolean wasCountingCopy = getVotingState() == VotingState.UNCONFIRMED_COPY;
+        context.setMembership(membership);
+        hasGraceEnded = isProbeComplete;
+        if (!isProbeComplete) {
+            graceStartMillis = NEVER;
+        }
+        if (wasCountingCopy) {
+            incarnation = context.createUniqueId();
+            restartProbe();
+        } else if (metadata.getDiskState() == DiskState.COPY && haveAllAnswered()) {
+            takeOverIfNeeded();
+        }
     }
 
     /** Returns the id under which this replica acknowledges. It changes whenever earlier acknowledgements are void. */
@@ -148,12 +173,13 @@ final class RestartGuard {
 
     private void restartProbe() {
         nonce = context.createUniqueId();
-        answerCount = 1;
-        for (int peerId : context.peerIds) {
+        for (int peerId = 1; peerId < hasAnswered.length; peerId++) {
             if (hasAnswered[peerId]) {
                 hasAnswered[peerId] = false;
                 expectedCounters[peerId] = metadata.getCounter();
             }
+        }
+        for (int peerId : context.getPeerIds()) {
             probeIfUnanswered(peerId);
         }
     }
@@ -192,7 +218,7 @@ final class RestartGuard {
             // The probe goes on after the grace period, since a late answer can still expose a rollback.
             RaftSettings settings = context.settings;
             nextProbeMillis = nowMillis + (isProbeComplete ? settings.counterMillis() : settings.getRetryMillis());
-            for (int peerId : context.peerIds) {
+            for (int peerId : context.getPeerIds()) {
                 probeIfUnanswered(peerId);
             }
         }
@@ -204,7 +230,35 @@ final class RestartGuard {
                 metadata.raiseCounter(metadata.getCounter() + 1);
                 updateCounterMillis();
             }
+            sendConsentIfDue();
         }
+    }
+
+    private void sendConsentIfDue() {
+        int leaderId = context.getRole().getLeaderId();
+        if (leaderId != Raft.NO_REPLICA && leaderId != context.replicaId && consentsToPromotion()) {
+            context.send(
+                    leaderId,
+                    new PromotionConsent(
+                            metadata.getTerm(), context.getMembership().getVersion()));
+        }
+    }
+
+    /**
+     * Returns whether this replica is complete, so that the change can continue. Before it votes it also needs the counters
+     * of the other voters, or it would answer their probes as if they had not been rolled back.
+     */
+    boolean consentsToPromotion() {
+        Membership membership = context.getMembership();
+        if (membership.getTerm() != metadata.getTerm()
+                || getVotingState() != VotingState.CONFIRMED
+                || !context.isFitToVote()) {
+            return false;
+        }
+        return membership.getPhase() == Phase.JOINT
+                || (membership.getPhase() == Phase.LEARNING
+                        && membership.getTargetVoters().without(context.replicaId).stream()
+                                .allMatch(metadata::hasDurableWitness));
     }
 
     /** The time of a forced disk always rises, so it exposes an image of that disk whatever the clock does. */
@@ -241,14 +295,14 @@ final class RestartGuard {
             return;
         }
         hasAnswered[from] = true;
-        answerCount++;
+
         checkWitnessedMillis(from, response.witnessedMillis());
         long witnessedCounter = response.witnessedCounter();
         highestWitnessedCounter = Math.max(highestWitnessedCounter, witnessedCounter);
         if (witnessedCounter > expectedCounters[from]) {
             handleRollback(from, witnessedCounter);
         }
-        if (metadata.getDiskState() == DiskState.COPY && answerCount == context.replicaCount) {
+        if (metadata.getDiskState() == DiskState.COPY && haveAllAnswered()) {
             takeOverIfNeeded();
         }
         evaluateProbe();
@@ -274,7 +328,7 @@ final class RestartGuard {
         ForceRecords records = metadata.getForceRecords();
         if (getVotingState().isVoting() && records.hasOtherForce(context.replicaId, keptForceId)) {
             metadata.mergeForceRecords(records.endForces(context.replicaId, keptForceId));
-            for (int peerId : context.peerIds) {
+            for (int peerId : context.getPeerIds()) {
                 announceCounter(peerId);
             }
         }
@@ -311,13 +365,13 @@ final class RestartGuard {
     }
 
     private void evaluateProbe() {
-        if (answerCount >= context.quorumSize && graceStartMillis == NEVER) {
+        if (graceStartMillis == NEVER && context.isQuorumWithPeers(peerId -> hasAnswered[peerId])) {
             graceStartMillis = context.getNowMillis();
         }
         long graceMillis =
                 context.settings.graceMillis() + (long) WITNESS_ROUND_TRIP_COUNT * context.getWitnessRoundTripMillis();
         hasGraceEnded |= graceStartMillis != NEVER && context.getNowMillis() - graceStartMillis >= graceMillis;
-        isProbeComplete = answerCount == context.replicaCount || hasGraceEnded;
+        isProbeComplete = haveAllAnswered() || hasGraceEnded;
         endOtherForces();
     }
 
@@ -387,7 +441,7 @@ final class RestartGuard {
         if (metadata.getDurableCounter() > announcedCounter) {
             announcedCounter = metadata.getDurableCounter();
             announcedMillis = metadata.getDurableCounterMillis();
-            for (int peerId : context.peerIds) {
+            for (int peerId : context.getPeerIds()) {
                 announceCounter(peerId);
             }
         }

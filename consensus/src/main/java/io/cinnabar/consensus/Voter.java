@@ -1,5 +1,6 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.consensus.RaftMessage.LogSuffix;
 import io.cinnabar.consensus.RaftMessage.VotePhase;
 import io.cinnabar.consensus.RaftMessage.VoteRequest;
@@ -19,7 +20,7 @@ final class Voter {
     private long unsentVoteTerm;
 
     /** The last term in which each candidate was sent a {@link LogSuffix}, by id. */
-    private final long[] suffixTerms;
+    private final long[] suffixTerms = new long[ReplicaSet.ID_LIMIT];
 
     private long nextYieldMillis;
 
@@ -29,7 +30,6 @@ final class Voter {
 
     Voter(RaftContext context) {
         this.context = context;
-        suffixTerms = new long[context.replicaCount + 1];
     }
 
     void handleVoteRequest(int from, VoteRequest request) {

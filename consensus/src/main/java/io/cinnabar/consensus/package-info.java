@@ -97,6 +97,26 @@
  *       with a later one.
  * </ol>
  *
+ * <h2>Membership</h2>
+ *
+ * <p>The membership is not in the log. Like the term it is in the metadata, and so durable before any later message or
+ * log write; every message carries it, and a replica adopts a newer one, ordered by the term that stamped it and then by
+ * its version. No skip, snapshot or truncation affects it. {@code membership.pml} checks these rules.
+ *
+ * <ol>
+ *   <li>Elections, commits, reads, skip points and probes need a quorum: a majority of each side while joint. Only a
+ *       voter campaigns, and it gives up when it sees a newer membership. A leader answers one by stamping its own.
+ *   <li>A leader appends an entry when it stamps a membership with its term. The membership is established once a quorum
+ *       without gaps has acknowledged that entry. Only then may the leader change the quorums, or remove ids.
+ *   <li>The joint phase begins when every target voter is confirmed and complete, and has stored a counter of each of
+ *       the others. A learner advances its counter like a voter. The phase ends when a majority of them is complete again.
+ *   <li>A probe that has not ended starts its grace period again under a newer membership. A copy needs the answers of
+ *       all voters of both sides, and again after each newer membership.
+ *   <li>The table of claims is stored before a new membership is; {@code membership-fence.pml} checks this.
+ *   <li>The old voters' clocks decide log time until the new voters alone are a quorum. The joint phase does not begin
+ *       while most of theirs are over 10 s ahead.
+ * </ol>
+ *
  * <h2>A forced disk</h2>
  *
  * <p>{@code force-vote} lets a disk vote whatever counters its peers have seen, so each force works for one disk only.

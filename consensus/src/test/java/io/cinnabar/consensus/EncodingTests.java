@@ -26,6 +26,7 @@ class EncodingTests {
                 new RaftMessage.VoteResponse(1, 2, true, VotingState.CONFIRMED, 3, 4),
                 new RaftMessage.LogSuffix(9, 2, 3, 8, List.of(entry)),
                 new RaftMessage.TimeoutNow(1),
+                new RaftMessage.PromotionConsent(1, 2),
                 new RaftMessage.ReadIndexRequest(1, 2, 3),
                 new RaftMessage.ReadIndexResponse(1, 2, 3, 4),
                 new RaftMessage.ProbeRequest(1, 2, ForceRecords.NONE),

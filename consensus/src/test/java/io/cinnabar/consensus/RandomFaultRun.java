@@ -2,6 +2,9 @@ package io.cinnabar.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.cluster.Membership;
+import io.cinnabar.cluster.ReplicaSet;
+import io.cinnabar.protocol.admin.MembershipStatus.Phase;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +13,7 @@ import java.util.SplittableRandom;
 /** One seeded run of a loaded {@link TestCluster} under random faults, followed by a check of progress. */
 final class RandomFaultRun {
     private static final int FAULT_COUNT = 25;
+    private static final int MAX_ID_BEFORE_CHANGE = 13;
 
     enum Profile {
         /** Any number of crashes, pauses and partitions, and a minority of empty, damaged or copied disks. */
@@ -20,6 +24,7 @@ final class RandomFaultRun {
 
     private final Profile profile;
     private final boolean isSkipEnabled;
+    private final boolean hasChanges;
     private final TestCluster cluster;
     private final SplittableRandom random;
     private final int minoritySize;
@@ -27,12 +32,20 @@ final class RandomFaultRun {
     /** The replicas that have lost data and are not confirmed yet. */
     private final List<TestReplica> unrepaired = new ArrayList<>();
 
+    private final List<TestReplica> removed = new ArrayList<>();
+
     RandomFaultRun(Profile profile, boolean isSkipEnabled, long seed) {
+        this(profile, isSkipEnabled, /* hasChanges= */ false, seed);
+    }
+
+    /** With {@code hasChanges}, the membership changes amid the faults, and any side may have only three voters. */
+    RandomFaultRun(Profile profile, boolean isSkipEnabled, boolean hasChanges, long seed) {
+        this.hasChanges = hasChanges;
         this.isSkipEnabled = isSkipEnabled;
         this.profile = profile;
         random = new SplittableRandom(seed);
-        int replicaCount = List.of(1, 3, 3, 3, 5, 5, 5, 7).get(random.nextInt(8));
-        minoritySize = replicaCount / 2;
+        int replicaCount = List.of(hasChanges ? 3 : 1, 3, 3, 3, 5, 5, 5, 7).get(random.nextInt(8));
+        minoritySize = hasChanges ? 1 : replicaCount / 2;
         cluster = new TestCluster(replicaCount, seed, RaftSettings.DEFAULT.withMemoryScale(200 << random.nextInt(8)));
         cluster.delayMillis = 1 + random.nextInt(10);
         cluster.jitterMillis = random.nextInt(20);
@@ -41,10 +54,37 @@ final class RandomFaultRun {
             cluster.lossRate = 0.2 * random.nextDouble();
             cluster.longDelayRate = 0.05 * random.nextDouble();
         }
-        for (TestReplica replica : cluster.replicas) {
-            replica.syncMillis = 1 + random.nextInt(20);
-            replica.isSkipEnabled = isSkipEnabled;
-            images.add(new ArrayList<>(List.of(replica.disk.createImage())));
+        cluster.replicas.forEach(this::configureReplica);
+    }
+
+    private void configureReplica(TestReplica replica) {
+        replica.syncMillis = 1 + random.nextInt(20);
+        replica.isSkipEnabled = isSkipEnabled;
+        images.add(new ArrayList<>(List.of(replica.disk.createImage())));
+    }
+
+    /** Replaces any number of the voters, or cancels the change in progress. */
+    private void requestChange() {
+        TestReplica leader = cluster.getLeader();
+        if (leader == null) {
+            return;
+        }
+        Membership membership = leader.raft.getMembership();
+        if (membership.getPhase() == Phase.LEARNING && random.nextInt(12) == 0) {
+            leader.raft.requestVoters(membership.getCurrentVoters());
+        } else if (membership.getPhase() == Phase.STABLE && cluster.replicas.size() < MAX_ID_BEFORE_CHANGE) {
+            List<Integer> targetIds = new ArrayList<>(membership.getVoters().toList());
+            Collections.shuffle(targetIds, random);
+            int voterCount = List.of(3, 3, 5, 5, 7).get(random.nextInt(5));
+            targetIds
+                    .subList(Math.min(targetIds.size() - 1, random.nextInt(voterCount + 1)), targetIds.size())
+                    .clear();
+            while (targetIds.size() < voterCount) {
+                TestReplica added = cluster.addReplica();
+                configureReplica(added);
+                targetIds.add(added.id);
+            }
+            leader.raft.requestVoters(ReplicaSet.copyOf(targetIds));
         }
     }
 
@@ -57,13 +97,17 @@ final class RandomFaultRun {
             unrepaired.removeIf(TestReplica::isConfirmed);
             TestReplica leader = cluster.getLeader();
             TestReplica target = leader != null && random.nextInt(3) == 0 ? leader : pickReplica();
-            if (profile == Profile.VISIBLE_DISK_FAULTS) {
+            if (hasChanges && random.nextBoolean()) {
+                requestChange();
+            } else if (profile == Profile.VISIBLE_DISK_FAULTS) {
                 injectVisibleFault(target);
             } else {
                 injectRollbackOrCrash(target);
             }
         }
-        if (isSkipEnabled && unrepaired.isEmpty()) {
+        if (hasChanges) {
+            finishChange();
+        } else if (isSkipEnabled && unrepaired.isEmpty()) {
             checkProgressOfAMajority();
         }
         checkProgress();
@@ -164,12 +208,29 @@ final class RandomFaultRun {
 
     private void repairAll() {
         cluster.heal();
-        for (TestReplica replica : cluster.replicas) {
+        for (TestReplica replica : cluster.getOthers(removed)) {
             replica.isPaused = false;
             if (replica.raft == null) {
                 cluster.restart(replica);
             }
         }
+    }
+
+    /** Until here removed replicas have kept running, as if no tombstone had reached them. */
+    private void finishChange() {
+        repairAll();
+        endNetworkFaults();
+        cluster.run(3_000);
+        cluster.runUntil(() -> cluster.getLeader() != null
+                && cluster.getLeader().raft.getMembership().getPhase() == Phase.STABLE);
+        cluster.run(1_000);
+        cluster.runUntil(() -> cluster.getLeader() != null
+                && cluster.getLeader().raft.getMembership().getPhase() == Phase.STABLE);
+        ReplicaSet voters = cluster.getLeader().raft.getMembership().getVoters();
+        cluster.replicas.stream()
+                .filter(replica -> !voters.contains(replica.id))
+                .forEach(removed::add);
+        removed.forEach(cluster::kill);
     }
 
     /** After a power loss, any majority must commit and close its gaps by itself. */
@@ -197,8 +258,8 @@ final class RandomFaultRun {
         endNetworkFaults();
         cluster.run(3_000);
         long index = cluster.commit(cluster.waitUntilStable());
-        cluster.runUntil(() -> cluster.replicas.stream().allMatch(replica -> replica.appliedIndex >= index));
-        for (TestReplica replica : cluster.replicas) {
+        cluster.runUntil(() -> cluster.getOthers(removed).stream().allMatch(replica -> replica.appliedIndex >= index));
+        for (TestReplica replica : cluster.getOthers(removed)) {
             long readId = replica.requestRead();
             cluster.runUntil(() -> replica.getPendingReadCount() == 0);
             assertThat(replica.readResults.get(readId)).isGreaterThanOrEqualTo(index);

@@ -2,6 +2,7 @@ package io.cinnabar.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogPoint;
@@ -17,12 +18,14 @@ import java.util.function.Predicate;
 /** A seeded, single-threaded cluster that advances in steps of 1 ms and checks safety after each step. */
 final class TestCluster {
     static final long START_WALL_MILLIS = 1_800_000_000_000L;
+    private static final int MAX_REPLICA_COUNT = 30;
     private static final int TIMEOUT_MILLIS = 20_000;
 
-    record Packet(int from, int to, RaftMessage message) {}
+    record Packet(int from, int to, Membership membership, RaftMessage message) {}
 
     private record Delivery(long dueMillis, long sequence, Consumer<Raft> event) {}
 
+    final int formattedCount;
     final RaftSettings settings;
     final SplittableRandom random;
     final TestHistory history;
@@ -55,19 +58,36 @@ final class TestCluster {
 
     TestCluster(int replicaCount, long seed, RaftSettings settings) {
         this.settings = settings;
+        formattedCount = replicaCount;
         random = new SplittableRandom(seed);
-        history = new TestHistory(replicaCount);
+        history = new TestHistory();
         for (int id = 1; id <= replicaCount; id++) {
-            replicas.add(new TestReplica(this, id, replicaCount));
-            inboxes.add(new PriorityQueue<>(
-                    Comparator.comparingLong(Delivery::dueMillis).thenComparingLong(Delivery::sequence)));
+            createReplica();
         }
         heal();
         replicas.forEach(TestReplica::start);
     }
 
+    private TestReplica createReplica() {
+        replicas.add(new TestReplica(this, replicas.size() + 1, formattedCount));
+        inboxes.add(new PriorityQueue<>(
+                Comparator.comparingLong(Delivery::dueMillis).thenComparingLong(Delivery::sequence)));
+        return replicas.getLast();
+    }
+
+    /** Starts a replica with the next id and an empty disk. It is no member yet. */
+    TestReplica addReplica() {
+        TestReplica replica = createReplica();
+        restart(replica, new TestDisk());
+        return replica;
+    }
+
     void send(int from, int to, RaftMessage message) {
-        Packet packet = new Packet(from, to, RaftMessageCodec.decode(RaftMessageCodec.encode(message)));
+        Packet packet = new Packet(
+                from,
+                to,
+                replicas.get(from - 1).raft.getMembership(),
+                RaftMessageCodec.decode(RaftMessageCodec.encode(message)));
         if (holdFilter.test(packet)) {
             heldPackets.add(packet);
         } else if (!isBlocked[from][to] && random.nextDouble() >= lossRate) {
@@ -108,7 +128,7 @@ final class TestCluster {
     }
 
     void heal() {
-        isBlocked = new boolean[replicas.size() + 1][replicas.size() + 1];
+        isBlocked = new boolean[MAX_REPLICA_COUNT + 1][MAX_REPLICA_COUNT + 1];
     }
 
     /** Stops a replica and closes its connections. */
@@ -133,7 +153,11 @@ final class TestCluster {
     }
 
     private void deliver(Packet packet, long afterMillis) {
-        schedule(packet.to(), afterMillis, raft -> raft.receive(packet.from(), packet.message()));
+        schedule(packet.to(), afterMillis, raft -> {
+            if (raft.observeMembership(packet.membership())) {
+                raft.receive(packet.from(), packet.message());
+            }
+        });
     }
 
     void restart(TestReplica replica) {
@@ -143,7 +167,7 @@ final class TestCluster {
     /** Runs {@code force-vote} on {@code disk}, with the wall clock of {@code replica}. */
     TestDisk forceVoting(TestReplica replica, TestDisk disk) {
         long wallMillis = START_WALL_MILLIS + nowMillis + replica.wallOffsetMillis;
-        disk.metadata = RaftMetadata.forceVoting(disk.metadata, replicas.size(), wallMillis);
+        disk.metadata = RaftMetadata.forceVoting(disk.metadata, formattedCount, wallMillis);
         return disk;
     }
 
@@ -281,10 +305,11 @@ final class TestCluster {
                 .map(replica -> replica.raft)
                 .map(raft -> raft == null
                         ? "down"
-                        : "%s %s term=%d gapIndex=%d commitIndex=%d lastIndex=%d"
+                        : "%s %s %s term=%d gapIndex=%d commitIndex=%d lastIndex=%d"
                                 .formatted(
                                         raft.getRole(),
                                         raft.getVotingState(),
+                                        raft.getMembership(),
                                         raft.getTerm(),
                                         raft.getGapIndex(),
                                         raft.getCommitIndex(),

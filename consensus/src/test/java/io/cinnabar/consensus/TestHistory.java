@@ -2,6 +2,7 @@ package io.cinnabar.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import java.util.Map;
 final class TestHistory {
     private record EntryId(long index, long term) {}
 
-    private final int quorumSize;
     private final List<LogEntry> committed = new ArrayList<>();
     private final Map<Long, Raft> leaderByTerm = new HashMap<>();
     private final Map<EntryId, Integer> syncedReplicaMasks = new HashMap<>();
@@ -24,10 +24,6 @@ final class TestHistory {
     int repeatedSkipCount;
     int concurrentGapCount;
     int leaderWithGapCount;
-
-    TestHistory(int replicaCount) {
-        quorumSize = replicaCount / 2 + 1;
-    }
 
     long getCommitIndex() {
         return committed.size();
@@ -73,7 +69,7 @@ final class TestHistory {
     }
 
     /** Checks that all replicas commit the same entry, and only after a majority has synced it. */
-    void checkCommitted(LogEntry entry, long currentTerm) {
+    void checkCommitted(LogEntry entry, Raft raft) {
         if (entry.index() <= getCommitIndex()) {
             assertThat(isSameEntry(entry, getEntry(entry.index())))
                     .as("replicas agree on index=%d", entry.index())
@@ -81,11 +77,11 @@ final class TestHistory {
             return;
         }
         int syncedMask = syncedReplicaMasks.getOrDefault(new EntryId(entry.index(), entry.term()), 0);
-        assertThat(Integer.bitCount(syncedMask))
-                .as("replicas that synced index=%d", entry.index())
-                .isGreaterThanOrEqualTo(quorumSize);
+        assertThat(raft.getMembership().isQuorum(id -> (syncedMask & 1 << id) != 0))
+                .as("a quorum of %s has synced index=%d", raft.getMembership(), entry.index())
+                .isTrue();
         committed.add(entry);
-        commitTerm = Math.max(commitTerm, currentTerm);
+        commitTerm = Math.max(commitTerm, raft.getTerm());
     }
 
     void recordSkip(TestReplica replica, List<TestReplica> replicas) {
@@ -105,14 +101,17 @@ final class TestHistory {
         }
     }
 
-    /** Checks that every majority of {@code intactReplicas} has one that holds all through the highest skip point. */
+    /** Checks that those of {@code intactReplicas} that lack an entry through the highest skip point can elect no leader. */
     void checkPrefixHolders(List<TestReplica> intactReplicas) {
-        List<Integer> lackingIds = intactReplicas.stream()
+        Map<Integer, Membership> lacking = new HashMap<>();
+        intactReplicas.stream()
                 .filter(replica -> !replica.disk.holdsPrefix(highestSkipPoint))
-                .map(replica -> replica.id)
-                .toList();
-        if (lackingIds.size() >= quorumSize) {
-            throw new AssertionError("the majority %s lacks the prefix of %s".formatted(lackingIds, highestSkipPoint));
+                .forEach(replica -> lacking.put(replica.id, replica.readStoredMembership()));
+        for (Membership newest : lacking.values()) {
+            if (newest.isQuorum(
+                    id -> lacking.containsKey(id) && !lacking.get(id).isNewerThan(newest))) {
+                throw new AssertionError("the quorum %s lacks the prefix of %s".formatted(lacking, highestSkipPoint));
+            }
         }
     }
 

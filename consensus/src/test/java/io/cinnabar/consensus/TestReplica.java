@@ -2,6 +2,7 @@ package io.cinnabar.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.consensus.RaftMessage.AppendResponse;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
@@ -45,6 +46,8 @@ final class TestReplica implements RaftOutput {
     private final ArrayDeque<Write> metadataWrites = new ArrayDeque<>();
     private final Map<Long, Long> commitIndexAtRead = new HashMap<>();
     private long lastReadId;
+    private byte[] decodedBytes;
+    private RaftMetadata decodedMetadata;
 
     TestReplica(TestCluster cluster, int id, int replicaCount) {
         this.cluster = cluster;
@@ -60,9 +63,22 @@ final class TestReplica implements RaftOutput {
         return raft != null && raft.getVotingState() == VotingState.CONFIRMED && raft.isMetadataDurable();
     }
 
+    Membership readStoredMembership() {
+        return decodeMetadata().membership;
+    }
+
+    /** The checks after each step would otherwise spend their time on decoding. */
+    private RaftMetadata decodeMetadata() {
+        if (decodedBytes != disk.metadata) {
+            decodedBytes = disk.metadata;
+            decodedMetadata = RaftMetadata.decode(disk.metadata, cluster.formattedCount);
+        }
+        return decodedMetadata;
+    }
+
     void start() {
         RestartState state = disk.createRestartState();
-        raft = new Raft(cluster.settings, id, cluster.replicas.size(), cluster.random.nextLong(), state, this, id);
+        raft = new Raft(cluster.settings, id, cluster.formattedCount, cluster.random.nextLong(), state, this, id);
         appliedIndex = state.baseIndex();
         if (appliedIndex > 0) {
             assertThat(state.baseTerm())
@@ -112,7 +128,7 @@ final class TestReplica implements RaftOutput {
         cluster.history.checkLeader(this);
         for (; appliedIndex < raft.getCommitIndex(); appliedIndex++) {
             LogEntry cached = raft.getEntry(appliedIndex + 1);
-            cluster.history.checkCommitted(cached != null ? cached : disk.getEntry(appliedIndex + 1), raft.getTerm());
+            cluster.history.checkCommitted(cached != null ? cached : disk.getEntry(appliedIndex + 1), raft);
         }
         cluster.history.checkSkipPoint(raft);
         raft.releaseEntries(appliedIndex);
@@ -125,7 +141,7 @@ final class TestReplica implements RaftOutput {
 
     @Override
     public void send(int to, RaftMessage message) {
-        assertThat(message.term() <= RaftMetadata.decode(disk.metadata, cluster.replicas.size()).term)
+        assertThat(message.term() <= decodeMetadata().term)
                 .as("the term of a message is durable")
                 .isTrue();
         if (message instanceof AppendResponse response && response.term() == raft.getTerm()) {
@@ -133,6 +149,9 @@ final class TestReplica implements RaftOutput {
                     .as("an acknowledged index is durable")
                     .isTrue();
         }
+        assertThat(raft.getMembership())
+                .as("the membership of a message is durable")
+                .isEqualTo(readStoredMembership());
         cluster.send(id, to, message);
     }
 
@@ -157,7 +176,7 @@ final class TestReplica implements RaftOutput {
 
     @Override
     public void skipLog(long sequence, SkipPoint point) {
-        assertThat(RaftMetadata.decode(disk.metadata, cluster.replicas.size()).term)
+        assertThat(decodeMetadata().term)
                 .as("the leader's term is durable before a skip")
                 .isEqualTo(raft.getTerm());
         scheduleWrite(logWrites, () -> {

@@ -106,10 +106,13 @@ final class ClientReads {
 
     /** Events are gone if no replica has them, or if a majority has dropped them and no connected peer has them. */
     private boolean isExpired(Status localStatus, PeerReads.Outcome outcome) {
-        int expiredCount = outcome.countFailures(Status.EXPIRED) + (localStatus == Status.EXPIRED ? 1 : 0);
+
         return localStatus != Status.UNAVAILABLE
                 && outcome.countFailures(Status.UNAVAILABLE) == 0
-                && (context.isAbsentFromAllPeers(outcome) || context.isMajority(expiredCount));
+                && (context.isAbsentFromAllPeers(outcome)
+                        || context.isQuorum(
+                                localStatus == Status.EXPIRED,
+                                peerId -> outcome.failuresByPeerId().get(peerId) == Status.EXPIRED));
     }
 
     /** Follows the ranges of the local files and of the peers backward from {@code cursor}. */

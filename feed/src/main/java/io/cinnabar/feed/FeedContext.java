@@ -7,6 +7,7 @@ import io.cinnabar.replica.ReplicaRegistry;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,16 +82,19 @@ final class FeedContext {
 
     /** Returns whether the replicas that lack some events include a majority that has not lost them. */
     boolean isAbsentFromMajority(Absence local, PeerReads.Outcome outcome) {
-        int localCount = local == Absence.INCONCLUSIVE ? 0 : 1;
-        return isMajority(localCount + outcome.countConclusiveAbsences())
-                || (outcome.countFailures(Status.EXPIRED) > 0 && isMajority(1 + outcome.countAbsences()));
+        return isQuorum(local != Absence.INCONCLUSIVE, outcome::isConclusivelyAbsent)
+                || (outcome.countFailures(Status.EXPIRED) > 0 && isQuorum(/* countsSelf= */ true, outcome::isAbsent));
     }
 
     boolean isAbsentFromAllPeers(PeerReads.Outcome outcome) {
-        return 1 + outcome.countAbsences() == environment.getReplicaCount();
+        return environment.membership().get().getVoters().without(environment.getReplicaId()).stream()
+                .allMatch(outcome::isAbsent);
     }
 
-    boolean isMajority(int replicaCount) {
-        return 2 * replicaCount > environment.getReplicaCount();
+    boolean isQuorum(boolean countsSelf, IntPredicate isCountedPeer) {
+        return environment
+                .membership()
+                .get()
+                .isQuorum(id -> id == environment.getReplicaId() ? countsSelf : isCountedPeer.test(id));
     }
 }

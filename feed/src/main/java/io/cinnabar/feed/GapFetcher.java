@@ -155,7 +155,8 @@ final class GapFetcher {
             return context.isAbsentFromAllPeers(outcome);
         }
         // An intact peer has stored a checkpoint without them, so they are on a majority, if they exist.
-        return (outcome.absences().contains(Absence.BEFORE_OLDEST) && context.isMajority(1 + outcome.countAbsences()))
+        return (outcome.absencesByPeerId().containsValue(Absence.BEFORE_OLDEST)
+                        && context.isQuorum(/* countsSelf= */ true, outcome::isAbsent))
                 || (!context.canReplay && context.isAbsentFromAllPeers(outcome));
     }
 

@@ -11,10 +11,10 @@ import io.cinnabar.protocol.events.EventReadResult.Status;
 import io.cinnabar.replica.PeerMessageRouter;
 import io.cinnabar.replica.ReplicaEnvironment;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,18 +37,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerReads {
     /** The first result with a block, or else the status of each peer that has answered, and the kind of each absence. */
-    record Outcome(@Nullable EventBlock block, List<Status> failures, List<Absence> absences) {
+    record Outcome(
+            @Nullable EventBlock block, Map<Integer, Status> failuresByPeerId, Map<Integer, Absence> absencesByPeerId) {
         int countFailures(Status status) {
-            return Collections.frequency(failures, status);
+            return Collections.frequency(failuresByPeerId.values(), status);
         }
 
-        /** Returns the number of peers that have executed far enough, and lack the events. */
-        int countAbsences() {
-            return absences.size();
+        /** Returns whether the peer has executed far enough, and lacks the events. */
+        boolean isAbsent(int peerId) {
+            return absencesByPeerId.containsKey(peerId);
         }
 
-        int countConclusiveAbsences() {
-            return absences.size() - Collections.frequency(absences, Absence.INCONCLUSIVE);
+        boolean isConclusivelyAbsent(int peerId) {
+            return absencesByPeerId.getOrDefault(peerId, Absence.INCONCLUSIVE) != Absence.INCONCLUSIVE;
         }
     }
 
@@ -57,8 +58,8 @@ final class PeerReads {
         final long timeoutNanos;
         final Consumer<Outcome> callback;
         final ArrayDeque<Integer> remainingPeerIds;
-        final List<Status> failures = new ArrayList<>();
-        final List<Absence> absences = new ArrayList<>();
+        final Map<Integer, Status> failures = new HashMap<>();
+        final Map<Integer, Absence> absences = new HashMap<>();
         int peerId;
         long deadlineNanos;
 
@@ -161,7 +162,7 @@ final class PeerReads {
                 connectedPeerIds.addLast(search.peerId);
                 timedOutPeerIds.add(search.peerId);
             }
-            search.failures.add(Status.UNAVAILABLE);
+            search.failures.put(search.peerId, Status.UNAVAILABLE);
             askNextPeer(search);
         }
     }
@@ -188,9 +189,9 @@ final class PeerReads {
             return;
         }
         if (!result.hasBlock()) {
-            search.failures.add(result.status());
+            search.failures.put(search.peerId, result.status());
             if (result.status() == Status.MISSING || result.status() == Status.EXPIRED) {
-                search.absences.add(absence);
+                search.absences.put(search.peerId, absence);
             }
             askNextPeer(search);
             return;

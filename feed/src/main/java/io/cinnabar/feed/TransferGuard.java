@@ -102,7 +102,7 @@ final class TransferGuard {
     /** A stale disk counts as lost until it is complete, and an earlier format has no events. */
     private boolean needsEvents() {
         return context.isTransferUnstored()
-                && !context.isMajority(confirmedPeerIds.size())
+                && !context.isQuorum(/* countsSelf= */ false, confirmedPeerIds::contains)
                 && !context.replica.isStale()
                 && context.environment.version().getCurrent() >= FormatVersion.V7;
     }

@@ -56,7 +56,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     }
 
     public EmbeddedCluster startAll() throws IOException {
-        for (int replicaId = 1; replicaId <= readConfiguration().getReplicaCount(); replicaId++) {
+        for (int replicaId = 1; replicaId <= readConfiguration().formattedCount(); replicaId++) {
             start(replicaId, ClusterFormatter.resolveReplicaDirectory(directory, replicaId));
         }
         return this;

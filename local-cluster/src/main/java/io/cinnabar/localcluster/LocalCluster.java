@@ -39,6 +39,10 @@ public final class LocalCluster implements AutoCloseable {
     private final Path directory;
     private final boolean isDirectoryTemporary;
     private final List<ReplicaAddress> addresses;
+
+    /** Those of the formatted cluster, and then the spare ones. */
+    private final List<ReplicaAddress> voterAddresses;
+
     private final @Nullable PeerNetwork peerNetwork;
     private final @Nullable SiteNetwork sites;
     private final List<ReplicaProcess> replicas;
@@ -50,7 +54,8 @@ public final class LocalCluster implements AutoCloseable {
         Path requestedDirectory = options.directory();
         isDirectoryTemporary = requestedDirectory == null;
         directory = requestedDirectory == null ? createTemporaryDirectory() : requestedDirectory.toAbsolutePath();
-        int memberCount = options.replicaCount() + options.readerCount();
+        int voterCount = options.replicaCount() + options.spareCount();
+        int memberCount = voterCount + options.readerCount();
         int basePort = options.basePort() != 0
                 ? options.basePort()
                 : LoopbackPorts.findFreeRange(memberCount * ReplicaAddress.PORT_COUNT);
@@ -58,10 +63,11 @@ public final class LocalCluster implements AutoCloseable {
                 .mapToObj(index -> new ReplicaAddress("127.0.0.1", basePort + index * ReplicaAddress.PORT_COUNT))
                 .toList();
         addresses = allAddresses.subList(0, options.replicaCount());
-        readerAddresses = allAddresses.subList(options.replicaCount(), memberCount);
+        voterAddresses = allAddresses.subList(0, voterCount);
+        readerAddresses = allAddresses.subList(voterCount, memberCount);
         sites = options.sites();
-        peerNetwork = options.hasPeerProxies() ? new PeerNetwork(addresses, sites) : null;
-        replicas = IntStream.rangeClosed(1, options.replicaCount())
+        peerNetwork = options.hasPeerProxies() ? new PeerNetwork(voterAddresses, sites) : null;
+        replicas = IntStream.rangeClosed(1, voterCount)
                 .mapToObj(replicaId -> createReplica(replicaId, options.startArguments()))
                 .toList();
         readers = IntStream.rangeClosed(1, options.readerCount())
@@ -89,7 +95,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Formats a new cluster and starts every replica, without waiting until they serve. */
     public static LocalCluster start(LocalClusterOptions options) {
         LocalCluster cluster = format(options);
-        cluster.replicas.forEach(ReplicaProcess::start);
+        cluster.getReplicas().forEach(ReplicaProcess::start);
         cluster.readers.forEach(ReplicaProcess::start);
         return cluster;
     }
@@ -127,9 +133,20 @@ public final class LocalCluster implements AutoCloseable {
                         .build();
     }
 
-    /** Returns every replica; element 0 is replica 1. */
+    /** Returns the replicas of the formatted cluster; element 0 is replica 1. */
     public List<ReplicaProcess> getReplicas() {
-        return replicas;
+        return replicas.subList(0, addresses.size());
+    }
+
+    /** Returns the ids that added voters get, if they are added in this order. */
+    public List<Integer> listSpareIds() {
+        return IntStream.rangeClosed(addresses.size() + 1, voterAddresses.size())
+                .boxed()
+                .toList();
+    }
+
+    public ReplicaAddress getAddress(int replicaId) {
+        return voterAddresses.get(replicaId - 1);
     }
 
     /** Returns every reader; element 0 is reader-1. */
@@ -198,8 +215,7 @@ public final class LocalCluster implements AutoCloseable {
     // Using the launcher also makes it build a changed checkout once, before several replicas start at the same time.
     private void runFormatCommand(boolean isTlsEnabled) {
         String addressList = addresses.stream().map(ReplicaAddress::toString).collect(Collectors.joining(","));
-        List<String> command =
-                new ArrayList<>(List.of(getLauncher(), "format", directory.toString(), "--replicas", addressList));
+        List<String> command = new ArrayList<>(List.of("format", directory.toString(), "--replicas", addressList));
         if (sites != null) {
             command.add("--sites=" + String.join(",", sites.getLayout().names()));
             command.add(
@@ -208,6 +224,13 @@ public final class LocalCluster implements AutoCloseable {
         if (isTlsEnabled) {
             command.add("--tls");
         }
+        runCommand(command);
+    }
+
+    /** Runs {@code cinnabar} with {@code arguments}, and returns its output. Throws if it fails. */
+    public String runCommand(List<String> arguments) {
+        List<String> command =
+                Stream.concat(Stream.of(getLauncher()), arguments.stream()).toList();
         try {
             Process process =
                     new ProcessBuilder(command).redirectErrorStream(true).start();
@@ -215,6 +238,7 @@ public final class LocalCluster implements AutoCloseable {
             if (process.onExit().join().exitValue() != 0) {
                 throw new IllegalStateException("command=%s failed: %s".formatted(command, output.strip()));
             }
+            return output;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

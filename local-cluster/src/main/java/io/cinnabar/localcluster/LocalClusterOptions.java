@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskBytes the size of each replica's {@link LimitedDisk}, or 0 to share the disk of {@code directory}
  * @param sites the delays and limits of the proxies, or null for a cluster without sites
  * @param readerCount the readers, whose links bypass the proxies, and which share the disk of {@code directory}
+ * @param spareCount the addresses that are reserved for voters that {@code cinnabar member add} creates
  */
 public record LocalClusterOptions(
         int replicaCount,
@@ -25,7 +26,8 @@ public record LocalClusterOptions(
         boolean hasPeerProxies,
         long diskBytes,
         @Nullable SiteNetwork sites,
-        int readerCount) {
+        int readerCount,
+        int spareCount) {
     public LocalClusterOptions {
         if (readerCount < 0 || readerCount > ReaderIds.MAX_READER_COUNT) {
             throw new IllegalArgumentException(
@@ -33,10 +35,28 @@ public record LocalClusterOptions(
         }
         startArguments = List.copyOf(startArguments);
         hasPeerProxies |= sites != null;
+        if (spareCount > 0 && (sites != null || diskBytes != 0)) {
+            throw new IllegalArgumentException(
+                    "a cluster whose membership changes has neither sites nor limited disks");
+        }
+    }
+
+    public LocalClusterOptions withSpareCount(int count) {
+        return new LocalClusterOptions(
+                replicaCount,
+                directory,
+                isTlsEnabled,
+                startArguments,
+                basePort,
+                hasPeerProxies,
+                diskBytes,
+                sites,
+                readerCount,
+                count);
     }
 
     public static LocalClusterOptions ofReplicaCount(int replicaCount) {
-        return new LocalClusterOptions(replicaCount, null, false, List.of(), 0, false, 0, null, 0);
+        return new LocalClusterOptions(replicaCount, null, false, List.of(), 0, false, 0, null, 0, 0);
     }
 
     public LocalClusterOptions withDirectory(@Nullable Path newDirectory) {
@@ -49,7 +69,8 @@ public record LocalClusterOptions(
                 hasPeerProxies,
                 diskBytes,
                 sites,
-                readerCount);
+                readerCount,
+                spareCount);
     }
 
     public LocalClusterOptions withTls(boolean isEnabled) {
@@ -62,7 +83,8 @@ public record LocalClusterOptions(
                 hasPeerProxies,
                 diskBytes,
                 sites,
-                readerCount);
+                readerCount,
+                spareCount);
     }
 
     public LocalClusterOptions withStartArguments(List<String> arguments) {
@@ -75,7 +97,8 @@ public record LocalClusterOptions(
                 hasPeerProxies,
                 diskBytes,
                 sites,
-                readerCount);
+                readerCount,
+                spareCount);
     }
 
     public LocalClusterOptions withBasePort(int port) {
@@ -88,7 +111,8 @@ public record LocalClusterOptions(
                 hasPeerProxies,
                 diskBytes,
                 sites,
-                readerCount);
+                readerCount,
+                spareCount);
     }
 
     public LocalClusterOptions withPeerProxies(boolean isEnabled) {
@@ -101,7 +125,8 @@ public record LocalClusterOptions(
                 isEnabled,
                 diskBytes,
                 sites,
-                readerCount);
+                readerCount,
+                spareCount);
     }
 
     public LocalClusterOptions withDiskBytes(long byteCount) {
@@ -114,7 +139,8 @@ public record LocalClusterOptions(
                 hasPeerProxies,
                 byteCount,
                 sites,
-                readerCount);
+                readerCount,
+                spareCount);
     }
 
     public LocalClusterOptions withSites(@Nullable SiteNetwork newSites) {
@@ -127,7 +153,8 @@ public record LocalClusterOptions(
                 hasPeerProxies,
                 diskBytes,
                 newSites,
-                readerCount);
+                readerCount,
+                spareCount);
     }
 
     public LocalClusterOptions withReaderCount(int count) {
@@ -140,6 +167,7 @@ public record LocalClusterOptions(
                 hasPeerProxies,
                 diskBytes,
                 sites,
-                count);
+                count,
+                spareCount);
     }
 }

@@ -3,6 +3,7 @@ package io.cinnabar.recovery;
 import static io.cinnabar.recovery.RecoverySettings.PROBE_INTERVAL_NANOS;
 import static io.cinnabar.recovery.RecoverySettings.RESPONSE_TIMEOUT_NANOS;
 
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.cluster.Topology.Stage;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.admin.RecoveryStatus;
@@ -136,7 +137,7 @@ public final class Recovery {
 
     /** Holds the state for the marker's requester. Call it right after the engine has been given the entry. */
     public void onSnapshotMarker(LogEntry entry) {
-        snapshotLeases.handleMarker(entry, id -> id != context.replicaId() && id >= 1 && id <= context.replicaCount());
+        snapshotLeases.handleMarker(entry, id -> id != context.replicaId() && id >= 1 && id <= ReplicaSet.MAX_ID);
         if (readerSource != null) {
             readerSource.onSnapshotMarker(entry);
         }
@@ -312,11 +313,7 @@ public final class Recovery {
         } else if (nowNanos - nextLeaderlessProbeNanos >= 0) {
             nextLeaderlessProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
             StatusRequest request = new StatusRequest(context.createId(), log.commitIndex() + 1, false, null);
-            for (int peerId = 1; peerId <= context.replicaCount(); peerId++) {
-                if (peerId != context.replicaId()) {
-                    context.sendMessage(peerId, request);
-                }
-            }
+            context.topology().streamPeerIds().forEach(peerId -> context.sendMessage(peerId, request));
         }
     }
 

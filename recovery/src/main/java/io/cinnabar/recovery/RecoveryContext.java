@@ -33,10 +33,6 @@ public record RecoveryContext(
         return topology.getReplicaId();
     }
 
-    public int replicaCount() {
-        return topology.getReplicaCount();
-    }
-
     public RecoveryContext withHost(RecoveryHost newHost) {
         return new RecoveryContext(
                 topology,

@@ -1,6 +1,7 @@
 package io.cinnabar.replica;
 
 import io.cinnabar.cluster.ClaimKind;
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.Topology;
 import io.cinnabar.consensus.CommittedLog;
@@ -44,6 +45,9 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     private boolean hasBeenConfirmed;
     private long pendingMetadataSequence;
 
+    /** That of the last metadata write that has begun. */
+    private Membership storedMembership;
+
     /** Confined to the log executor. */
     private long writeStartNanos;
 
@@ -68,6 +72,8 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
                 storage.restartState(),
                 this,
                 environment.incarnation());
+        storedMembership = raft.getMembership();
+        publishMembership();
         payloads = new PayloadResolver(
                 settings.raft().maxCacheBytes(),
                 environment.transport(),
@@ -83,8 +89,13 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
         registry.addStatusWarning(() -> hasBeenConfirmed ? null : storage.describeCopy());
         PeerMessageRouter router = registry.getPeerRouter();
         router.registerDecoder(PeerMessageType.RAFT, (peerId, body) -> {
+            Membership membership = Membership.decode(body);
             RaftMessage message = RaftMessageCodec.decode(body);
-            return () -> receive(peerId, message);
+            return () -> {
+                if (raft.observeMembership(membership)) {
+                    receive(peerId, message);
+                }
+            };
         });
         payloads.register(router, this);
         router.addConnectionListener(raft::onPeerConnected);
@@ -125,6 +136,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
             raft.onCheckpointSynced(storage.checkpoints().getPoint().index());
         }
         raft.flush();
+        publishMembership();
         hasBeenConfirmed = hasBeenConfirmed || raft.getVotingState() == VotingState.CONFIRMED;
         // Starting the log removes a damaged tail, which is the evidence for the stale flag until that is durable.
         if (!isLogStarted && raft.isMetadataDurable() && !mayHoldOnlyCopy()) {
@@ -138,6 +150,14 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
                             failure -> LOGGER.debug("the log waits for space: {}", failure.getMessage()));
         }
         storage.log().advanceCommitIndex(raft.getStoredCommitIndex());
+    }
+
+    private void publishMembership() {
+        Membership membership = raft.getMembership();
+        if (!membership.equals(environment.membership().get())) {
+            environment.membership().set(membership);
+            environment.transport().removeReplicas(membership.getRemovedIds());
+        }
     }
 
     /** Without a leader, what follows the damage may be needed: the operator may yet put a missing file back. */
@@ -180,10 +200,8 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
             environment.transport().claimReplicaId(claim);
         }
         RaftMessage sent = message instanceof AppendRequest request ? payloads.insertReferences(to, request) : message;
-        environment
-                .transport()
-                .sendControlParts(
-                        to, RaftMessageCodec.encodeParts(sent, new ByteWriter().writeEnum(PeerMessageType.RAFT)));
+        ByteWriter header = raft.getMembership().encode(new ByteWriter().writeEnum(PeerMessageType.RAFT));
+        environment.transport().sendControlParts(to, RaftMessageCodec.encodeParts(sent, header));
     }
 
     @Override
@@ -213,9 +231,15 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     public void saveMetadata(long sequence, byte[] metadata) {
         pendingMetadataSequence = sequence;
         long storedCommitIndex = raft.getStoredCommitIndex();
+        boolean hasNewMembership = !storedMembership.equals(raft.getMembership());
+        storedMembership = raft.getMembership();
         storage.deferredWrites()
                 .wrapExecutor(environment.executors().metadata())
                 .execute(() -> {
+                    if (hasNewMembership) {
+                        // Its quorums need not include a replica that stored a claim before the change.
+                        environment.transport().storeClaims();
+                    }
                     storage.directory().writeMetadata(metadata, storedCommitIndex);
                     core.execute(() -> {
                         pendingMetadataSequence = 0;

@@ -8,6 +8,7 @@ import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.AdminRequest.Action;
+import io.cinnabar.protocol.admin.MembershipStatus.Phase;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.recovery.Recovery;
@@ -219,7 +220,12 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
 
     @Override
     public void administer(AdminRequest request, Consumer<ReplicaStatus> callback) {
-        core.execute(() -> registry.startAdminAction(request, () -> callback.accept(getStatus())));
+        core.execute(() -> {
+            if (request.action() == Action.CHANGE_VOTERS) {
+                MembershipDriver.requestVoters(raft, request);
+            }
+            registry.startAdminAction(request, () -> callback.accept(getStatus()));
+        });
     }
 
     @Override
@@ -365,6 +371,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
                 ? "Some details are damaged or unreadable, and no peer has supplied them yet."
                 : null);
         registry.addStatusWarning(health::findClockWarning);
+        registry.addStatusWarning(raft::describeMembershipWait);
     }
 
     private void updateDiskAdmission(DiskBudget budget) {
@@ -425,6 +432,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         }
         registry.publishTick(nowNanos);
         health.tick(nowNanos, state.getEngine());
+        raft.setFitToVote(raft.getMembership().getPhase() != Phase.STABLE && isFitToVote());
         if (environment.site().isNamed()) {
             sites.tick(nowNanos, recovery.getStage(), isFitToLead());
             placement.tick(nowNanos, raft.getLeaderId());
@@ -441,6 +449,19 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
                 && requests.getOutstandingBytes() == 0) {
             drainListener.run();
         }
+    }
+
+    /** A new voter must hold all that the others do, and have the memory for it. */
+    private boolean isFitToVote() {
+        return isServing()
+                && getCondition().canVote()
+                && getCondition().isComplete()
+                && registry.areComponentsComplete()
+                && (isVoter() || !(maintenance.getMemoryMonitor().isLocallyFull() || isDiskFull()));
+    }
+
+    private boolean isVoter() {
+        return raft.getMembership().getVoters().contains(environment.getReplicaId());
     }
 
     /** Is false in each case in which a leader would soon hand over. */
@@ -488,7 +509,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         if (!isLogTimeCurrent()) {
             return Refusal.RECOVERING;
         }
-        if (drainListener != null) {
+        if (drainListener != null || raft.getMembership().isLeaving(environment.getReplicaId())) {
             return Refusal.DRAINING;
         }
         return lagMonitor.isLagging() ? Refusal.OVERLOADED : null;
@@ -551,7 +572,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
                 raft.getTerm(),
                 raft.getLeaderId(),
                 isServing(),
-                condition.canVote(),
+                condition.canVote() && isVoter(),
                 raft.getLeaderCommitIndex(),
                 applied.index(),
                 applied.position(),

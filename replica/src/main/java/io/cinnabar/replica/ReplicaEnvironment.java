@@ -81,10 +81,6 @@ public record ReplicaEnvironment(
         return identity.replicaId();
     }
 
-    public int getReplicaCount() {
-        return identity.replicaCount();
-    }
-
     public long getNanos() {
         return nanoClock.getAsLong();
     }

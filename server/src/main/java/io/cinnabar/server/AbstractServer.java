@@ -2,6 +2,7 @@ package io.cinnabar.server;
 
 import io.cinnabar.api.endpoint.HttpApi;
 import io.cinnabar.api.http.HttpSettings;
+import io.cinnabar.transport.RemovedReplicaException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -85,7 +86,11 @@ public abstract sealed class AbstractServer implements AutoCloseable permits Ser
     }
 
     final void onTaskFailure(Thread thread, Throwable cause) {
-        LOGGER.error("the replica stops, because a task failed on thread={}", thread.getName(), cause);
+        if (cause instanceof RemovedReplicaException) {
+            LOGGER.warn("{}", cause.getMessage());
+        } else {
+            LOGGER.error("the replica stops, because a task failed on thread={}", thread.getName(), cause);
+        }
         failure.complete(cause);
     }
 

@@ -7,8 +7,10 @@ import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.api.metrics.ReplicaMonitor;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.ReplicaObserver;
@@ -36,12 +38,11 @@ import java.lang.management.RuntimeMXBean;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,7 +116,7 @@ public final class ReaderServer extends AbstractServer {
                     new ReaderEnvironment(
                             readerId,
                             address,
-                            mapById(configuration.cluster().addresses()),
+                            configuration.cluster().addressesById(),
                             transport,
                             () -> removal.complete(readerId)),
                     configuration.settings(),
@@ -133,12 +134,12 @@ public final class ReaderServer extends AbstractServer {
             replica.setMemoryLimit(
                     MachineMemory.computeLimit(createSoleConfiguration(address), /* hasStandby= */ false));
 
-            monitor = new ReplicaMonitor(replica, transport, 1, 1);
+            monitor = new ReplicaMonitor(replica, transport, CurrentMembership.createInitial(1, 1));
             ClientListener listener = ClientListener.start(
                     clusterId,
                     readerId,
                     listenAddress,
-                    this::listVoterAddresses,
+                    this::listVoters,
                     security,
                     monitor.getHandler(),
                     stateMachines,
@@ -149,13 +150,6 @@ public final class ReaderServer extends AbstractServer {
             close();
             throw e;
         }
-    }
-
-    /** Returns the addresses by replica id. */
-    static Map<Integer, ReplicaAddress> mapById(List<ReplicaAddress> addresses) {
-        return IntStream.range(0, addresses.size())
-                .boxed()
-                .collect(Collectors.toMap(index -> index + 1, addresses::get));
     }
 
     public ReadReplica getReplica() {
@@ -178,7 +172,7 @@ public final class ReaderServer extends AbstractServer {
                 configuration.cluster(),
                 configuration.replicaId(),
                 listenAddress,
-                this::listVoterAddresses,
+                this::listVoters,
                 security,
                 monitor,
                 ProcessOutput::getDroppedCount,
@@ -191,8 +185,11 @@ public final class ReaderServer extends AbstractServer {
         replica.drain(listener);
     }
 
-    private List<ReplicaAddress> listVoterAddresses() {
-        return List.copyOf(new TreeMap<>(replica.getVoters()).values());
+    /** A client that has heard of a change of membership from a voter ignores this list. */
+    private MemberList listVoters() {
+        SortedMap<Integer, String> addressesById = new TreeMap<>();
+        replica.getVoters().forEach((voterId, address) -> addressesById.put(voterId, address.toString()));
+        return new MemberList(0, addressesById);
     }
 
     /** A reader's memory limit assumes that it has its machine to itself. */

@@ -9,10 +9,12 @@ import io.cinnabar.backup.ArchiveSource;
 import io.cinnabar.backup.BackupLinkPurger;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.cluster.ClusterVersion;
+import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.feed.ChangeFeed;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.replica.Replica;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.maintenance.MemoryLimit;
@@ -47,6 +49,8 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.RuntimeMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -63,6 +67,7 @@ public final class Server extends AbstractServer {
     private final ServerSecurity security;
     private final ReplicaAddress listenAddress;
     private final MemberTable members;
+    private final CurrentMembership membership;
     private final DataDirectory dataDirectory;
     private final Runnable stopPeerTransport;
     private final ChangeFeed feed;
@@ -115,7 +120,7 @@ public final class Server extends AbstractServer {
             try {
                 storage = waitForStorage(openingStorage);
             } catch (UnreadableFileException e) {
-                if (configuration.cluster().getReplicaCount() == 1) {
+                if (configuration.cluster().formattedCount() == 1) {
                     throw e;
                 }
                 storage =
@@ -151,6 +156,7 @@ public final class Server extends AbstractServer {
                     runtime.getUptime() - startMode.uptimeMillis(),
                     incarnation.join(),
                     storage.directory().getClusterVersion());
+            membership = environment.membership();
             feed = new ChangeFeed(environment, configuration.feed());
             ArchiveSource archiveSource = new ArchiveSource(
                     storage,
@@ -174,7 +180,7 @@ public final class Server extends AbstractServer {
                                 openedStorage,
                                 registry,
                                 readerTransport,
-                                () -> ReaderServer.mapById(members.getAddresses()));
+                                this::mapAddresses);
                         readerTransport.start(readers.getListener(), transport);
                     });
             closeActions.remove(closeStorage);
@@ -187,8 +193,7 @@ public final class Server extends AbstractServer {
             StatePrefaulter prefaulter = new StatePrefaulter(replica::prefaultState);
             closeActions.add(prefaulter::close);
             background.execute(prefaulter::start);
-            monitor = new ReplicaMonitor(
-                    replica, transport, replicaId, configuration.cluster().getReplicaCount());
+            monitor = new ReplicaMonitor(replica, transport, membership);
             replica.getPeerListener().registerReceiver(PeerMessageType.MONITORING, monitor::receiveMessage);
             transport.start(replica.getPeerListener(), members, listenAddress);
             replica.setCertificateExpiry(security::getCertificateExpiryMillis);
@@ -198,7 +203,7 @@ public final class Server extends AbstractServer {
                     configuration.cluster().clusterId(),
                     replicaId,
                     listenAddress,
-                    members::getAddresses,
+                    this::listMembers,
                     security,
                     monitor.getHandler(),
                     stateMachines,
@@ -231,6 +236,16 @@ public final class Server extends AbstractServer {
         } catch (CompletionException e) {
             LOGGER.warn("the clean stop was not recorded: {}", e.getMessage());
         }
+    }
+
+    private Map<Integer, ReplicaAddress> mapAddresses() {
+        Map<Integer, ReplicaAddress> addressesById = new TreeMap<>();
+        listMembers().addressesById().forEach((id, address) -> addressesById.put(id, ReplicaAddress.parse(address)));
+        return addressesById;
+    }
+
+    private MemberList listMembers() {
+        return members.listMembers(membership.get());
     }
 
     private NettyPeerTransport createTransport() {
@@ -286,7 +301,7 @@ public final class Server extends AbstractServer {
                 configuration.cluster(),
                 configuration.replicaId(),
                 listenAddress,
-                members::getAddresses,
+                this::listMembers,
                 security,
                 monitor,
                 ProcessOutput::getDroppedCount,

@@ -49,7 +49,7 @@ class PeerMessageFuzzTests {
     void registerDecoders() {
         new ProposalRouter(ENVIRONMENT, RequestSettings.DEFAULT, null, null, new LatencyMonitor()).register(router);
         new PayloadResolver(1, null, null, null).register(router, null);
-        new DigestMonitor(1, 3, null, null).register(router);
+        new DigestMonitor(CurrentMembership.createInitial(1, 3), null, null).register(router);
         new PeerCommitMonitor(CurrentMembership.createInitial(1, 3), null).register(router);
     }
 

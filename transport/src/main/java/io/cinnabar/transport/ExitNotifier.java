@@ -36,7 +36,12 @@ final class ExitNotifier {
         this.transport = transport;
         this.peer = peer;
         this.eventLoop = eventLoop;
-        Runnable dialTask = () -> Transport.resolve(peer.getDialAddress(), eventLoop, this::dial);
+        Runnable dialTask = () -> {
+            InetSocketAddress address = peer.findDialAddress();
+            if (address != null) {
+                Transport.resolve(address, eventLoop, this::dial);
+            }
+        };
         Transport.tryExecute(eventLoop, () -> eventLoop.schedule(dialTask, DIAL_DELAY_MILLIS, TimeUnit.MILLISECONDS));
     }
 

@@ -74,11 +74,6 @@ final class Lane {
     }
 
     /** Thread-safe. */
-    void start() {
-        eventLoop.execute(this::scheduleDial);
-    }
-
-    /** Thread-safe. */
     boolean isConnected() {
         return sender != null;
     }
@@ -107,7 +102,7 @@ final class Lane {
         Transport.tryExecute(eventLoop, this::closeConnectionsToOldProcess);
     }
 
-    /** Thread-safe. */
+    /** Also starts to dial, once the peer has an address. Thread-safe. */
     void handleMemberChange() {
         Transport.tryExecute(eventLoop, () -> {
             for (PeerConnection connection : List.copyOf(connections)) {
@@ -118,6 +113,7 @@ final class Lane {
                 }
             }
             writeAwaitingMessages();
+            scheduleDial();
         });
     }
 
@@ -174,8 +170,9 @@ final class Lane {
         addressIndex++;
         awaitingConnection.forEach(parts -> queuedBytes.addAndGet(-Bytes.sumLengths(parts)));
         awaitingConnection.clear();
-        if (index == CONTROL_INDEX && sender == null && !transport.isClosed()) {
-            unreachableLogger.recordFailure(peer.getDialAddress(), cause, System.nanoTime());
+        InetSocketAddress address = peer.findDialAddress();
+        if (index == CONTROL_INDEX && sender == null && address != null && !transport.isClosed()) {
+            unreachableLogger.recordFailure(address, cause, System.nanoTime());
         }
         scheduleDial();
     }
@@ -241,12 +238,22 @@ final class Lane {
         if (sender == null
                 && !isDialPending
                 && !transport.isClosed()
-                && !transport.getMemberTable().isReplaced()) {
+                && !transport.getMemberTable().isReplaced()
+                && peer.findDialAddress() != null) {
             isDialPending = true;
             eventLoop.schedule(
-                    () -> Transport.resolve(peer.getDialAddress(), eventLoop, this::dial),
+                    this::resolveAddress,
                     DIAL_BACKOFF.drawDelayNanos(dialFailureCount, ThreadLocalRandom.current()),
                     TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void resolveAddress() {
+        InetSocketAddress address = peer.findDialAddress();
+        if (address == null) {
+            isDialPending = false;
+        } else {
+            Transport.resolve(address, eventLoop, this::dial);
         }
     }
 

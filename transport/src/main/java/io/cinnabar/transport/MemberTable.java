@@ -3,19 +3,25 @@ package io.cinnabar.transport;
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ClusterVersion;
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.Member;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.protocol.wire.ProcessClaim;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * message and keep the highest generation, and send no message until that is durable. A successor votes only after a
  * majority of the others has acknowledged an entry from a leader that knows it, so by then every quorum has a replica
  * that refuses the predecessor; see journal/fencing.md. A {@link ProcessClaim} fences the earlier processes of one
- * generation in the same way, such as the original of a copied directory. Thread-safe.
+ * generation in the same way, such as the original of a copied directory, and {@link Member#REMOVED} all machines of a
+ * removed id. The table grows by every id that a peer announces, whatever the membership. Thread-safe.
  */
 public final class MemberTable {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemberTable.class);
@@ -115,11 +122,59 @@ public final class MemberTable {
         requireNotReplaced();
     }
 
-    /** Returns the address of each replica's latest machine. Element 0 is replica 1. */
-    public List<ReplicaAddress> getAddresses() {
-        return members.stream()
-                .map(member -> ReplicaAddress.parse(member.address()))
-                .toList();
+    /** Returns the address of the replica's latest machine, or null if it is unknown or removed. */
+    public @Nullable ReplicaAddress findAddress(int memberId) {
+        Member member = getMember(members, memberId);
+        return member.hasAddress() ? ReplicaAddress.parse(member.address()) : null;
+    }
+
+    /** Returns the members for clients. A new replica is missing until it has connected to a peer. */
+    public MemberList listMembers(Membership membership) {
+        List<Member> known = members;
+        SortedMap<Integer, String> addressesById = new TreeMap<>();
+        for (int memberId : membership.getMembers().toArray()) {
+            if (getMember(known, memberId).hasAddress()) {
+                addressesById.put(memberId, getMember(known, memberId).address());
+            }
+        }
+        return new MemberList(membership.getChangeCount(), addressesById);
+    }
+
+    private static Member getMember(List<Member> table, int memberId) {
+        return memberId <= table.size() ? table.get(memberId - 1) : Member.UNKNOWN;
+    }
+
+    /** Stores the tombstones that are missing, and announces them. */
+    public synchronized void removeReplicas(ReplicaSet replicaIds) {
+        if (replicaIds.stream()
+                .allMatch(memberId -> getMember(members, memberId).isRemoved())) {
+            return;
+        }
+        List<Member> updated = copyMembers(replicaIds.getHighestId());
+        replicaIds.stream().forEach(memberId -> updated.set(memberId - 1, Member.REMOVED));
+        markNotDurable();
+        members = List.copyOf(updated);
+        changeListener.run();
+        queueStore();
+    }
+
+    private List<Member> copyMembers(int minSize) {
+        List<Member> copy = new ArrayList<>(members);
+        while (copy.size() < minSize) {
+            copy.add(Member.UNKNOWN);
+        }
+        return copy;
+    }
+
+    /** Blocks until the table that this call finds is durable. */
+    public void storeIfNotDurable() {
+        if (!isDurable) {
+            storeMembers();
+        }
+    }
+
+    public boolean isRemoved() {
+        return getMember(members, replicaId).isRemoved();
     }
 
     List<Member> getMembers() {
@@ -155,7 +210,7 @@ public final class MemberTable {
     }
 
     private boolean isSuperseded(PeerHello hello) {
-        Member known = members.get(hello.senderId() - 1);
+        Member known = getMember(members, hello.senderId());
         return hello.hasClaim()
                 && known.generation() == hello.getSenderGeneration()
                 && known.claim().processId() != hello.processId()
@@ -168,7 +223,7 @@ public final class MemberTable {
      * @throws ConnectionException if the hello has no claim, and {@code connectedProcessId} holds the highest
      */
     void refuseIfDuplicate(PeerHello hello, long connectedProcessId) {
-        Member known = members.get(hello.senderId() - 1);
+        Member known = getMember(members, hello.senderId());
         if (!hello.hasClaim()
                 && hello.processId() != connectedProcessId
                 && known.claim().processId() == connectedProcessId
@@ -185,7 +240,7 @@ public final class MemberTable {
     }
 
     private boolean isReplaced(int memberId, long memberGeneration) {
-        return members.get(memberId - 1).generation() > memberGeneration;
+        return getMember(members, memberId).generation() > memberGeneration;
     }
 
     /**
@@ -250,7 +305,7 @@ public final class MemberTable {
                     .formatted(
                             hello.senderId(),
                             hello.getSender().address(),
-                            members.get(hello.senderId() - 1).address());
+                            getMember(members, hello.senderId()).address());
             if (refusedProcessId != hello.processId()) {
                 refusedProcessId = hello.processId();
                 LOGGER.warn("refused a connection: {}", message);
@@ -267,25 +322,26 @@ public final class MemberTable {
      */
     synchronized void mergeMembers(int senderId, List<Member> announced) {
         validateMembers(announced);
-        refuseIfReplaced(senderId, announced.get(senderId - 1).generation());
-        List<Member> merged = new ArrayList<>(members);
+        Member sender = announced.get(senderId - 1);
+        if (!sender.hasAddress()) {
+            throw new ConnectionException(Code.REPLACED, describeRemoval(senderId));
+        }
+        refuseIfReplaced(senderId, sender.generation());
+        List<Member> merged = copyMembers(announced.size());
         boolean hasChanged = false;
         boolean needsStore = false;
         boolean hasNewAddress = false;
-        for (int index = 0; index < merged.size(); index++) {
+        for (int index = 0; index < announced.size(); index++) {
             Member known = merged.get(index);
             Member member = announced.get(index);
             if (member.generation() > known.generation()
+                    || (member.generation() == known.generation() && member.hasAddress() && !known.hasAddress())
                     || (index == senderId - 1 && !member.address().equals(known.address()))) {
                 merged.set(index, member.generation() > known.generation() ? member : member.withClaim(known.claim()));
                 // Two processes without a claim alternate their addresses, which must not hold messages for ever.
                 needsStore |= member.generation() > known.generation();
                 hasNewAddress = true;
-                LOGGER.info(
-                        "replicaId={} now has address={} generation={}",
-                        index + 1,
-                        member.address(),
-                        member.generation());
+                logMember(index + 1, member);
             }
             if (member.generation() == known.generation() && member.claim().isAbove(known.claim())) {
                 merged.set(index, merged.get(index).withClaim(member.claim()));
@@ -312,13 +368,22 @@ public final class MemberTable {
         refuseIfReplaced(replicaId, generation);
     }
 
+    private static void logMember(int memberId, Member member) {
+        if (member.isRemoved()) {
+            LOGGER.info("replicaId={} is removed", memberId);
+        } else {
+            LOGGER.info(
+                    "replicaId={} now has address={} generation={}", memberId, member.address(), member.generation());
+        }
+    }
+
     private void validateMembers(List<Member> announced) {
-        if (announced.size() != configuration.getReplicaCount()) {
+        if (announced.size() < configuration.formattedCount() || announced.size() > ReplicaSet.MAX_ID) {
             throw new MalformedMessageException("expected replicaCount=%d, but replicaCount=%d"
-                    .formatted(configuration.getReplicaCount(), announced.size()));
+                    .formatted(configuration.formattedCount(), announced.size()));
         }
         try {
-            announced.forEach(member -> ReplicaAddress.parse(member.address()));
+            announced.stream().filter(Member::hasAddress).forEach(member -> ReplicaAddress.parse(member.address()));
         } catch (IllegalArgumentException invalid) {
             throw new MalformedMessageException(String.valueOf(invalid.getMessage()));
         }
@@ -366,7 +431,15 @@ public final class MemberTable {
         }
     }
 
+    private static String describeRemoval(int memberId) {
+        return "replicaId=%d was removed from the cluster".formatted(memberId);
+    }
+
     private synchronized void requireNotReplaced() {
+        if (isRemoved()) {
+            throw new RemovedReplicaException(
+                    describeRemoval(replicaId) + "; erase its directory and every copy of it");
+        }
         if (isReplaced(replicaId, generation)) {
             throw new IllegalStateException(describeReplacement(replicaId, generation)
                     + "; this directory cannot run again, so delete it, or run `cinnabar replace` for a new one");
@@ -381,6 +454,9 @@ public final class MemberTable {
 
     private String describeReplacement(int memberId, long memberGeneration) {
         Member successor = members.get(memberId - 1);
+        if (successor.isRemoved()) {
+            return describeRemoval(memberId);
+        }
         return "replicaId=%d with generation=%d was replaced by the machine at address=%s with generation=%d"
                 .formatted(memberId, memberGeneration, successor.address(), successor.generation());
     }

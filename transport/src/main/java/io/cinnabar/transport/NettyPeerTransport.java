@@ -6,8 +6,10 @@ import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
 import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.Member;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.transport.security.ServerSecurity;
 import io.netty.channel.Channel;
@@ -16,9 +18,10 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +41,7 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     private final EventLoop controlLoop;
     private final EventLoop payloadLoop;
     private final EventLoopGroup bulkLoops;
-    private final Map<Integer, Peer> peers = new HashMap<>();
+    private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
     private final HandshakeLimiter handshakes = new HandshakeLimiter();
     private volatile @Nullable PeerListener listener;
     private volatile @Nullable MemberTable memberTable;
@@ -48,6 +51,9 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
 
     /** The claim that was requested before {@link #start}. Guarded by this. */
     private @Nullable ClaimKind earlyClaim;
+
+    /** Like {@link #earlyClaim}. */
+    private ReplicaSet earlyRemovedIds = ReplicaSet.EMPTY;
 
     /** Creates a transport that drops every message until {@link #start}. */
     public NettyPeerTransport(
@@ -65,19 +71,16 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         this.controlLoop = Transport.createSharedEventLoop("core");
         this.payloadLoop = Transport.createSharedEventLoop("peer-payload");
         this.bulkLoops = Transport.createEventLoops("peer-bulk", settings.bulkThreadCount());
-        for (int peerId = 1; peerId <= configuration.getReplicaCount(); peerId++) {
-            if (peerId != replicaId) {
-                peers.put(peerId, new Peer(this, peerId, controlLoop, payloadLoop, bulkLoops));
-            }
-        }
+        configuration.getReplicaIds().without(replicaId).stream().forEach(this::addPeerIfAbsent);
     }
 
     /** Listens on the peer port of {@code listenAddress}, and dials every peer. */
     public void start(PeerListener peerListener, MemberTable members, ReplicaAddress listenAddress) throws IOException {
-        members.setListeners(() -> peers.values().forEach(Peer::handleMemberChange), peerListener::onSuperseded);
+        members.setListeners(() -> handleMemberChange(members), peerListener::onSuperseded);
         listener = peerListener;
         synchronized (this) {
             memberTable = members;
+            members.removeReplicas(earlyRemovedIds);
             if (earlyClaim != null) {
                 members.claimReplicaId(earlyClaim);
             }
@@ -89,7 +92,22 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
             }
         });
         serverChannel.pipeline().addFirst(handshakes);
-        peers.values().forEach(Peer::start);
+        handleMemberChange(members);
+    }
+
+    /** Also dials each replica that has become known. */
+    private void handleMemberChange(MemberTable members) {
+        List<Member> known = members.getMembers();
+        for (int peerId = 1; peerId <= known.size(); peerId++) {
+            if (peerId != replicaId && known.get(peerId - 1).hasAddress()) {
+                addPeerIfAbsent(peerId);
+            }
+        }
+        peers.values().forEach(Peer::handleMemberChange);
+    }
+
+    private Peer addPeerIfAbsent(int peerId) {
+        return peers.computeIfAbsent(peerId, _ -> new Peer(this, peerId, controlLoop, payloadLoop, bulkLoops));
     }
 
     /**
@@ -110,23 +128,40 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     }
 
     @Override
+    public void storeClaims() {
+        MemberTable members = memberTable;
+        if (members != null) {
+            members.storeIfNotDurable();
+        }
+    }
+
+    @Override
+    public synchronized void removeReplicas(ReplicaSet replicaIds) {
+        if (memberTable == null) {
+            earlyRemovedIds = replicaIds;
+        } else {
+            memberTable.removeReplicas(replicaIds);
+        }
+    }
+
+    @Override
     public void sendControl(int peerId, byte[] message) {
         sendControlParts(peerId, message);
     }
 
     @Override
     public void sendControlParts(int peerId, byte[]... parts) {
-        getPeer(peerId).getLane(Lane.CONTROL_INDEX).send(parts);
+        send(peerId, Lane.CONTROL_INDEX, parts);
     }
 
     @Override
     public void sendPayloadParts(int peerId, byte[]... parts) {
-        getPeer(peerId).getLane(Lane.PAYLOAD_INDEX).send(parts);
+        send(peerId, Lane.PAYLOAD_INDEX, parts);
     }
 
     @Override
     public void sendBulk(int peerId, int streamIndex, byte[] message) {
-        getPeer(peerId).getLane(1 + Math.floorMod(streamIndex, BULK_LANE_COUNT)).send(message);
+        send(peerId, 1 + Math.floorMod(streamIndex, BULK_LANE_COUNT), message);
     }
 
     @Override
@@ -189,27 +224,32 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
                     "a replica of clusterId=%s reached one of clusterId=%s"
                             .formatted(hello.clusterId(), configuration.clusterId()));
         }
-        Peer peer = peers.get(hello.senderId());
-        if (peer == null || hello.receiverId() != replicaId || hello.laneIndex() > Lane.EXIT_INDEX) {
+        int senderId = hello.senderId();
+        if (senderId < 1
+                || senderId > ReplicaSet.MAX_ID
+                || senderId == replicaId
+                || hello.receiverId() != replicaId
+                || hello.laneIndex() > Lane.EXIT_INDEX) {
             throw new ConnectionException(
                     Code.MALFORMED,
                     "replicaId=%d cannot accept senderId=%d, receiverId=%d, laneIndex=%d"
                             .formatted(replicaId, hello.senderId(), hello.receiverId(), hello.laneIndex()));
         }
         long generation = hello.getSenderGeneration();
-        if (!security.isReplica(channel, peer.id, generation)) {
+        if (!security.isReplica(channel, senderId, generation)) {
             throw new ConnectionException(
                     Code.UNAUTHENTICATED,
-                    "the certificate is not that of replicaId=%d, generation=%d".formatted(peer.id, generation));
+                    "the certificate is not that of replicaId=%d, generation=%d".formatted(senderId, generation));
         }
-        return peer.getLane(hello.laneIndex() == Lane.EXIT_INDEX ? Lane.CONTROL_INDEX : hello.laneIndex());
+        return addPeerIfAbsent(senderId)
+                .getLane(hello.laneIndex() == Lane.EXIT_INDEX ? Lane.CONTROL_INDEX : hello.laneIndex());
     }
 
-    private Peer getPeer(int peerId) {
+    /** The membership can include a replica that has not started yet. */
+    private void send(int peerId, int laneIndex, byte[]... parts) {
         Peer peer = peers.get(peerId);
-        if (peer == null) {
-            throw new IllegalArgumentException("peerId=%d is not in peers=%s".formatted(peerId, peers.keySet()));
+        if (peer != null) {
+            peer.getLane(laneIndex).send(parts);
         }
-        return peer;
     }
 }

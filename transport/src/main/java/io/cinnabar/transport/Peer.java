@@ -1,5 +1,6 @@
 package io.cinnabar.transport;
 
+import io.cinnabar.cluster.ReplicaAddress;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
@@ -33,14 +34,14 @@ final class Peer {
         }
     }
 
-    void start() {
-        lanes.forEach(Lane::start);
-    }
-
-    InetSocketAddress getDialAddress() {
-        return proxyAddress != null
-                ? proxyAddress
-                : transport.getMemberTable().getAddresses().get(id - 1).getPeerAddress();
+    /** Returns null if the peer is removed, or its address is unknown. */
+    @Nullable
+    InetSocketAddress findDialAddress() {
+        ReplicaAddress address = transport.getMemberTable().findAddress(id);
+        if (address == null) {
+            return null;
+        }
+        return proxyAddress != null ? proxyAddress : address.getPeerAddress();
     }
 
     void handleMemberChange() {

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ClusterVersion;
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.Member;
 import io.cinnabar.protocol.wire.PeerHello;
+import io.cinnabar.protocol.wire.ProcessClaim;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -38,6 +42,45 @@ final class MemberTableTests {
         assertThat(table.getMembers()).isEqualTo(REPLACED);
         assertThatThrownBy(() -> openTable(1, 0, "a:1", "b:1", "c:1").mergeMembers(3, FORMATTED))
                 .hasMessageContaining("replaced by the machine at address=d:1");
+    }
+
+    @Test
+    void addedReplicaAndItsClaimAreStoredBeforeAnyMembershipListsThem() {
+        ProcessClaim claim = ProcessClaim.NONE.takeOver(7, 1_000);
+        List<Member> grown = new ArrayList<>(FORMATTED);
+        grown.addAll(List.of(Member.UNKNOWN, new Member(9, "e:1", claim)));
+        openTable(1, 0, "a:1", "b:1", "c:1").mergeMembers(5, grown);
+
+        MemberTable table = openTable(1, 0, "a:1", "b:1", "c:1");
+        table.mergeMembers(2, FORMATTED);
+
+        assertThat(table.getMembers()).isEqualTo(grown);
+        assertThat(table.listMembers(Membership.createInitial(3)).listAddresses())
+                .containsExactly("a:1", "b:1", "c:1");
+    }
+
+    @Test
+    void tombstoneRefusesEveryGenerationAndStopsItsReplicaForEver() {
+        MemberTable table = openTable(1, 0, "a:1", "b:1", "c:1");
+        table.removeReplicas(ReplicaSet.of(3));
+        assertThatThrownBy(() -> openTable(1, 0, "a:1", "b:1", "x:1").mergeMembers(3, REPLACED))
+                .hasMessageContaining("replicaId=3 was removed");
+
+        stored = new byte[0];
+        assertThatThrownBy(() -> openTable(3, 0, "a:1", "b:1", "c:1").mergeMembers(1, table.getMembers()))
+                .isInstanceOf(RemovedReplicaException.class);
+        assertThatThrownBy(() -> openTable(3, 9, "a:1", "b:1", "c:1")).isInstanceOf(RemovedReplicaException.class);
+    }
+
+    @Test
+    void helloWithEveryIdUsedFitsInAHandshake() {
+        MemberTable table = openTable(1, 0, "a:1", "b:1", "c:1");
+        table.removeReplicas(ReplicaSet.createRange(ReplicaSet.MAX_ID).without(1));
+
+        byte[] hello = table.createHello(2, 0).encode();
+
+        assertThat(hello).hasSizeLessThan(Frame.MAX_HANDSHAKE_BYTES / 8);
+        assertThat(PeerHello.decode(hello).members()).isEqualTo(table.getMembers());
     }
 
     @Test

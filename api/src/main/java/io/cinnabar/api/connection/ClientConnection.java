@@ -13,6 +13,7 @@ import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.InvalidRequest;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.ReplicaLoad;
@@ -55,7 +56,7 @@ final class ClientConnection extends FramedConnection {
     private final long acceptNanos = System.nanoTime();
     private final RefusalTimer refusals = new RefusalTimer(System::nanoTime);
     private @Nullable Session session;
-    private List<String> announcedMembers = List.of();
+    private MemberList announcedMembers = MemberList.EMPTY;
     private boolean acceptsLoad;
     private boolean acceptsReaders;
     private ReaderList announcedReaders = ReaderList.EMPTY;
@@ -123,7 +124,7 @@ final class ClientConnection extends FramedConnection {
                 .writeByte(ReaderIds.toShortId(context.replicaId()))
                 .writeBoolean(context.security().getAuthenticator().acceptsHash(request.readString()));
         if (request.getRemaining() > 0 && request.readBoolean()) {
-            response.writeByte(context.addresses().get().size())
+            response.writeByte(context.listMembers().addressesById().size())
                     .writeLong(context.security().getGeneration());
         }
         if (request.getRemaining() > 0 && request.readBoolean()) {
@@ -144,11 +145,10 @@ final class ClientConnection extends FramedConnection {
     }
 
     /** Sends {@code members} if they differ from the last ones sent, so that the client finds a replaced replica. */
-    void announceMembers(List<String> members) {
+    void announceMembers(MemberList members) {
         if (session != null && !members.equals(announcedMembers)) {
             announcedMembers = members;
-            ByteWriter payload = new ByteWriter().writeList(members, (member, target) -> target.writeString(member));
-            writeFrame(FrameType.MEMBERS, 0, payload.finish());
+            writeFrame(FrameType.MEMBERS, 0, members.encode());
         }
     }
 
@@ -288,9 +288,12 @@ final class ClientConnection extends FramedConnection {
         if (!role.includes(requiredRole)) {
             sendInvalid(frameId, List.of(RequestValidator.createForbidden(0, role, requiredRole)));
         } else if (request.action() == AdminRequest.Action.TRANSFER_LEADERSHIP
-                && request.argument() > context.listMembers().size()) {
-            String message = "replicaId=%d is outside 0..%d"
-                    .formatted(request.argument(), context.listMembers().size());
+                && request.argument() != 0
+                && !context.listMembers().addressesById().containsKey(request.argument())) {
+            String message = "replicaId=%d is neither 0 nor among %s"
+                    .formatted(
+                            request.argument(),
+                            context.listMembers().addressesById().keySet());
             sendInvalid(frameId, List.of(new InvalidRequest(0, Refusal.MALFORMED, message)));
         } else if (request.action() == AdminRequest.Action.REMOVE_READER && !ReaderIds.isReader(request.argument())) {
             sendInvalid(

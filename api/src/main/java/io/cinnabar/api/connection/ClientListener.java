@@ -3,6 +3,7 @@ package io.cinnabar.api.connection;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.replica.request.RequestHandler;
 import io.cinnabar.transport.security.ServerSecurity;
 import io.netty.channel.Channel;
@@ -11,7 +12,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -26,15 +26,15 @@ public final class ClientListener implements AutoCloseable {
     record Context(
             UUID clusterId,
             int replicaId,
-            Supplier<List<ReplicaAddress>> addresses,
+            Supplier<MemberList> members,
             ServerSecurity security,
             RequestHandler handler,
             ClientListenerSettings settings,
             AtomicInteger connectionCount,
             AtomicInteger activeClientCount,
             AtomicLong bufferedBytes) {
-        List<String> listMembers() {
-            return addresses.get().stream().map(ReplicaAddress::toString).toList();
+        MemberList listMembers() {
+            return members.get();
         }
     }
 
@@ -51,14 +51,14 @@ public final class ClientListener implements AutoCloseable {
     /**
      * Listens on the client port of {@code listenAddress}.
      *
-     * @param addresses the current address of every replica, which clients are told
+     * @param members the current members, which clients are told
      * @param stateMachines makes an instance for each I/O thread, which only validates
      */
     public static ClientListener start(
             UUID clusterId,
             int replicaId,
             ReplicaAddress listenAddress,
-            Supplier<List<ReplicaAddress>> addresses,
+            Supplier<MemberList> members,
             ServerSecurity security,
             RequestHandler handler,
             Supplier<? extends StateMachine> stateMachines,
@@ -68,7 +68,7 @@ public final class ClientListener implements AutoCloseable {
         ClientListener listener = new ClientListener(new Context(
                 clusterId,
                 replicaId,
-                addresses,
+                members,
                 security,
                 handler,
                 settings,

@@ -1,5 +1,6 @@
 package io.cinnabar.api.connection;
 
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.netty.channel.Channel;
@@ -144,7 +145,7 @@ final class ConnectionSupervisor {
                 context.handler().isLeader(),
                 context.activeClientCount().get(),
                 context.handler().isLogRateHigh());
-        List<String> members = context.listMembers();
+        MemberList members = context.listMembers();
         ReaderList readers = context.handler().getReaders();
         for (ClientConnection connection : connections) {
             connection.checkHealth(nowNanos);

@@ -9,12 +9,13 @@ import io.cinnabar.api.metrics.ReplicaReport;
 import io.cinnabar.api.metrics.SharedCall;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.cluster.ClusterConfiguration;
-import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.HotSegment;
 import io.cinnabar.protocol.admin.ClusterHealth;
+import io.cinnabar.protocol.admin.MembershipStatus;
 import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureLookup;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.protocol.wire.Role;
@@ -52,6 +53,7 @@ final class ClusterEndpoint {
             int votingCount,
             int completeCount,
             int failureTolerance,
+            MembershipBody membership,
             List<Member> replicas,
             List<Reader> readers,
             List<HotTrain> hotTrains,
@@ -96,13 +98,19 @@ final class ClusterEndpoint {
         }
     }
 
+    record MembershipBody(MembershipStatus.Phase phase, List<Integer> voters, List<Integer> targetVoters) {
+        static MembershipBody from(MembershipStatus status) {
+            return new MembershipBody(status.phase(), status.voterIds(), status.listTargetIds());
+        }
+    }
+
     record HotTrain(String train, LocalDate date, double share) {}
 
     private record Report(Response response, Queue<Long> unnamedKeys, long position) {}
 
     private final ClusterConfiguration cluster;
     private final int replicaId;
-    private final Supplier<List<ReplicaAddress>> addresses;
+    private final Supplier<MemberList> members;
     private final ReplicaMonitor monitor;
     private final OperationSubmitter submitter;
     private final Map<Long, DepartureId> departuresBySegmentKey = new ConcurrentHashMap<>();
@@ -113,12 +121,12 @@ final class ClusterEndpoint {
     ClusterEndpoint(
             ClusterConfiguration cluster,
             int replicaId,
-            Supplier<List<ReplicaAddress>> addresses,
+            Supplier<MemberList> members,
             ReplicaMonitor monitor,
             OperationSubmitter submitter) {
         this.cluster = cluster;
         this.replicaId = replicaId;
-        this.addresses = addresses;
+        this.members = members;
         this.monitor = monitor;
         this.submitter = submitter;
     }
@@ -184,16 +192,17 @@ final class ClusterEndpoint {
                 health.votingCount(),
                 health.completeCount(),
                 health.failureTolerance(),
-                IntStream.rangeClosed(1, cluster.getReplicaCount())
-                        .mapToObj(memberId -> describeMember(memberId, reports.get(memberId)))
+                MembershipBody.from(monitor.getMembership().toStatus()),
+                members.get().addressesById().entrySet().stream()
+                        .map(member -> describeMember(member.getKey(), member.getValue(), reports.get(member.getKey())))
                         .toList(),
                 monitor.listReaderViews().stream().map(Reader::from).toList(),
                 hotTrains,
                 LATENCY_BOUNDS);
     }
 
-    private Member describeMember(int memberId, @Nullable ReplicaReport report) {
-        String address = addresses.get().get(memberId - 1).toString();
+    private static Member describeMember(int memberId, String address, @Nullable ReplicaReport report) {
+
         return report == null
                 ? new Member(memberId, address, null, null, null, null, null)
                 : new Member(

@@ -18,6 +18,7 @@ import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.feed.ChangeFeed;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.replica.request.RequestHandler;
 import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
@@ -45,7 +46,7 @@ public final class HttpApi implements AutoCloseable {
             ClusterConfiguration cluster,
             int replicaId,
             ReplicaAddress listenAddress,
-            Supplier<List<ReplicaAddress>> addresses,
+            Supplier<MemberList> members,
             ServerSecurity security,
             ReplicaMonitor monitor,
             LongSupplier droppedLogEventCount,
@@ -63,7 +64,7 @@ public final class HttpApi implements AutoCloseable {
                     new NamedInventory(submitter, cacheBytes, moveToDefinitionLoops(scheduler, server));
             NamedInventory readInventory = new NamedInventory(submitter, cacheBytes, scheduler);
             IdempotencyKeys keys = new IdempotencyKeys(submitter, security.hasFormerTokens());
-            ReplicaMetrics metrics = new ReplicaMetrics(monitor, cluster.getReplicaCount());
+            ReplicaMetrics metrics = new ReplicaMetrics(monitor);
             metrics.registerCounter(
                     "log_events_dropped_total", "Log events that standard error did not take.", droppedLogEventCount);
             if (feed != null) {
@@ -87,8 +88,8 @@ public final class HttpApi implements AutoCloseable {
             routes.add(new DepartureListEndpoint(new DepartureLister(submitter)).createRoute());
             routes.addAll(new BookingEndpoints(inventory, readInventory, keys).listRoutes());
             routes.addAll(new FeedEndpoints(submitter, cacheBytes / 2).listRoutes());
-            routes.addAll(new OperatorEndpoints(monitor, metrics, cluster.getReplicaCount()).listRoutes());
-            routes.add(new ClusterEndpoint(cluster, replicaId, addresses, monitor, submitter).createRoute());
+            routes.addAll(new OperatorEndpoints(monitor, metrics, members).listRoutes());
+            routes.add(new ClusterEndpoint(cluster, replicaId, members, monitor, submitter).createRoute());
             routes.addAll(StaticFiles.loadRoutes());
             server.listen(
                     routes,

@@ -11,11 +11,13 @@ import io.cinnabar.api.metrics.SharedCall;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.SalesState;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.replica.status.ReplicaDiagnostics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -34,12 +36,12 @@ final class OperatorEndpoints {
 
     private final ReplicaMonitor monitor;
     private final ReplicaMetrics metrics;
-    private final int replicaCount;
+    private final Supplier<MemberList> members;
 
-    OperatorEndpoints(ReplicaMonitor monitor, ReplicaMetrics metrics, int replicaCount) {
+    OperatorEndpoints(ReplicaMonitor monitor, ReplicaMetrics metrics, Supplier<MemberList> members) {
         this.monitor = monitor;
         this.metrics = metrics;
-        this.replicaCount = replicaCount;
+        this.members = members;
     }
 
     List<Route> listRoutes() {
@@ -120,8 +122,10 @@ final class OperatorEndpoints {
     private CompletableFuture<Response> transferLeadership(Request request) {
         int targetId =
                 Objects.requireNonNullElse(request.parseBody(TransferBody.class).replicaId(), 0);
-        if (targetId < 0 || targetId > replicaCount) {
-            throw new IllegalArgumentException("replica_id=%d is outside 0..%d".formatted(targetId, replicaCount));
+        Set<Integer> replicaIds = members.get().addressesById().keySet();
+        if (targetId != 0 && !replicaIds.contains(targetId)) {
+            throw new IllegalArgumentException(
+                    "replica_id=%d is neither 0 nor among %s".formatted(targetId, replicaIds));
         }
         return administer(request, new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, targetId));
     }

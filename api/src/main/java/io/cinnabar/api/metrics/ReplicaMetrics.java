@@ -1,6 +1,7 @@
 package io.cinnabar.api.metrics;
 
 import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.MembershipStatus;
 import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.SalesState;
@@ -47,7 +48,7 @@ public final class ReplicaMetrics {
     private static final String PREFIX = "cinnabar_";
 
     private final ReplicaMonitor monitor;
-    private final int replicaCount;
+
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Counter httpResponses = Counter.builder()
             .name(PREFIX + "http_responses_total")
@@ -56,9 +57,9 @@ public final class ReplicaMetrics {
             .withoutExemplars()
             .register(registry);
 
-    public ReplicaMetrics(ReplicaMonitor monitor, int replicaCount) {
+    public ReplicaMetrics(ReplicaMonitor monitor) {
         this.monitor = monitor;
-        this.replicaCount = replicaCount;
+
         ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
@@ -142,6 +143,7 @@ public final class ReplicaMetrics {
     private List<MetricSnapshot> listConsensusMetrics(ReplicaDiagnostics diagnostics) {
         ReplicaStatus status = diagnostics.status();
         List<ReaderView> readers = monitor.listReaderViews();
+        MembershipStatus membership = status.health().membership();
         Map<Labels, LatencyHistogram> roundTrips = new HashMap<>();
         monitor.getRoundTripsByPeerId()
                 .forEach((peerId, histogram) -> roundTrips.put(Labels.of("peer", peerId.toString()), histogram));
@@ -149,7 +151,11 @@ public final class ReplicaMetrics {
                 createGauge(
                         "replicas",
                         "Voters of the cluster; 0 on a reader.",
-                        status.role() == ReplicaStatus.Role.READER ? 0 : replicaCount),
+                        membership == null ? 0 : membership.voterIds().size()),
+                createFlag(
+                        "is_changing_membership",
+                        "Whether a change of the voters is in progress.",
+                        membership != null && membership.phase() != MembershipStatus.Phase.STABLE),
                 createGauge("readers", "Readers that have started once and are not removed.", readers.size()),
                 createGauge(
                         "readers_serving",

@@ -1,5 +1,7 @@
 package io.cinnabar.api.metrics;
 
+import io.cinnabar.cluster.CurrentMembership;
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.protocol.ByteReader;
@@ -38,7 +40,7 @@ public final class ReplicaMonitor {
     private final MonitoredReplica replica;
     private final PeerTransport transport;
     private final int replicaId;
-    private final int replicaCount;
+    private final CurrentMembership membership;
     private final MeteredRequestHandler handler;
     private final Map<Integer, LatencyHistogram> roundTripsByPeerId = new ConcurrentHashMap<>();
     private final ReportCollector collector;
@@ -54,18 +56,18 @@ public final class ReplicaMonitor {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("reports").daemon().factory());
 
-    public ReplicaMonitor(MonitoredReplica replica, PeerTransport transport, int replicaId, int replicaCount) {
+    public ReplicaMonitor(MonitoredReplica replica, PeerTransport transport, CurrentMembership membership) {
         this.replica = replica;
         this.transport = transport;
-        this.replicaId = replicaId;
-        this.replicaCount = replicaCount;
+        this.replicaId = membership.getReplicaId();
+        this.membership = membership;
         this.handler = new MeteredRequestHandler(replica, reportExecutor);
         this.diagnosticsCall = shareCall(() -> {
             CompletableFuture<ReplicaDiagnostics> diagnostics = new CompletableFuture<>();
             replica.readDiagnostics(diagnostics::complete);
             return diagnostics;
         });
-        this.collector = new ReportCollector(replicaCount, this::requestReports);
+        this.collector = new ReportCollector(() -> membership.getMembers().size(), this::requestReports);
         this.reportsCall = shareCall(() -> collector.collectReports(System.nanoTime()));
     }
 
@@ -99,11 +101,18 @@ public final class ReplicaMonitor {
     /** Returns the verdict that follows from the result of {@link #collectReports}. */
     public ClusterHealth evaluateCluster(Map<Integer, ReplicaReport> reports) {
         return ClusterHealth.evaluate(
-                reports.values().stream().map(ReplicaReport::status).toList(), replicaCount, Instant.now());
+                reports.values().stream().map(ReplicaReport::status).toList(),
+                membership.getMembers().size(),
+                Instant.now());
+    }
+
+    public Membership getMembership() {
+        return membership.get();
     }
 
     /** Takes one sample of the round-trip time to each peer. */
     public void pingPeers() {
+        roundTripsByPeerId.keySet().removeIf(peerId -> !membership.getMembers().contains(peerId));
         broadcast(MessageType.PING, System.nanoTime());
     }
 
@@ -147,12 +156,7 @@ public final class ReplicaMonitor {
     }
 
     private void broadcast(MessageType type, long startNanos) {
-        byte[] message = beginMessage(type, startNanos).finish();
-        for (int peerId = 1; peerId <= replicaCount; peerId++) {
-            if (peerId != replicaId) {
-                transport.sendControl(peerId, message);
-            }
-        }
+        transport.broadcastControl(membership, beginMessage(type, startNanos).finish());
     }
 
     private static ByteWriter beginMessage(MessageType type, long startNanos) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -17,7 +18,7 @@ final class ReportCollector {
 
     private record Answer(long requestNanos, ReplicaReport report) {}
 
-    private final int replicaCount;
+    private final IntSupplier memberCount;
     private final LongConsumer requester;
 
     // Guarded by this.
@@ -26,8 +27,8 @@ final class ReportCollector {
     private long pollNanos;
 
     /** {@code requester} asks every replica for a report, which it returns with the given request time. */
-    ReportCollector(int replicaCount, LongConsumer requester) {
-        this.replicaCount = replicaCount;
+    ReportCollector(IntSupplier memberCount, LongConsumer requester) {
+        this.memberCount = memberCount;
         this.requester = requester;
     }
 
@@ -49,7 +50,7 @@ final class ReportCollector {
         if (answersByReplicaId.values().stream()
                         .filter(answer -> answer.requestNanos() == pollNanos)
                         .count()
-                == replicaCount) {
+                == memberCount.getAsInt()) {
             finishPoll(result);
         }
     }

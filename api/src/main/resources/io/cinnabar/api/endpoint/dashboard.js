@@ -223,12 +223,13 @@ function renderCluster(cluster) {
   samples.push({ time, cluster });
   const [earlier] = samples;
   const requestRates = cluster.replicas.map(() => 0);
+  const findEarlier = (member) => earlier.cluster.replicas.find((other) => other.replica_id === member.replica_id) ?? {};
   const readerRate = renderReaders(cluster, earlier.cluster, (time - earlier.time) / 1000);
   for (const kind of ['command', 'read']) {
     const counts = cluster.replicas.map(
-      (member, index) => subtractCounts(member, earlier.cluster.replicas[index], `${kind}_counts`));
+      (member) => subtractCounts(member, findEarlier(member), `${kind}_counts`));
     const rates = cluster.replicas.map(
-      (member, index) => computeRate(counts[index], member, earlier.cluster.replicas[index]));
+      (member, index) => computeRate(counts[index], member, findEarlier(member)));
     rates.forEach((rate, index) => { requestRates[index] += rate; });
     const totalRate = sumValues(rates) + (kind === 'read' ? readerRate : 0);
     renderTile(`${kind}-rate`, time, samples.length > 1 ? totalRate : null, formatRate);

@@ -1479,6 +1479,7 @@ components:
         - voting_count
         - complete_count
         - failure_tolerance
+        - membership
         - replicas
         - readers
         - hot_trains
@@ -1492,6 +1493,14 @@ components:
         voting_count: {$ref: '#/components/schemas/Count'}
         complete_count: {$ref: '#/components/schemas/Count'}
         failure_tolerance: {type: integer, description: Voting replicas beyond a majority. Negative without a majority.}
+        membership:
+          type: object
+          additionalProperties: false
+          required: [phase, voters, target_voters]
+          properties:
+            phase: {type: string, enum: [STABLE, LEARNING, JOINT, LEAVING]}
+            voters: {type: array, items: {type: integer}}
+            target_voters: {type: array, items: {type: integer}, description: The voters once the change has ended.}
         replicas: {type: array, items: {$ref: '#/components/schemas/Member'}}
         readers: {type: array, items: {$ref: '#/components/schemas/Reader'}}
         hot_trains: {type: array, items: {$ref: '#/components/schemas/HotTrain'}}

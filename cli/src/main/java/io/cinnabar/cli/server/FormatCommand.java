@@ -62,12 +62,12 @@ public class FormatCommand implements Callable<Integer> {
                 getInitialState());
         PrintWriter out = spec.commandLine().getOut();
         out.printf("Created cluster %s. Move each directory to its machine, and run there:%n", cluster.clusterId());
-        for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
+        for (int replicaId : cluster.getReplicaIds().toArray()) {
             out.printf(
                     "  cinnabar start %s    # %s%n",
                     ClusterFormatter.resolveReplicaDirectory(directory, replicaId), cluster.getAddress(replicaId));
         }
-        SiteWarnings.findWarning(sites.names(), cluster.getReplicaCount())
+        SiteWarnings.findWarning(sites.names(), cluster.formattedCount())
                 .ifPresent(warning -> spec.commandLine().getErr().println("warning: " + warning));
         out.flush();
         return 0;

@@ -24,10 +24,14 @@ final class ReplicaOptions {
     @Nullable
     UUID clusterId;
 
-    @Option(names = "--replica-id", description = "This replica's position in --replicas, from 1.")
+    @Option(names = "--replica-id", description = "This replica's position in --replicas, from 1, or its ID there.")
     int replicaId;
 
-    @Option(names = "--replicas", paramLabel = "HOST:PORT", split = ",", description = "All replicas' addresses.")
+    @Option(
+            names = "--replicas",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            description = "All replicas' addresses: - for a removed one, and ID=HOST:PORT for an added one.")
     List<String> addresses = List.of();
 
     @Option(names = "--data-directory", description = "The log and checkpoint, relative to DIRECTORY.")
@@ -37,8 +41,7 @@ final class ReplicaOptions {
         if (clusterId == null) {
             throw new IllegalArgumentException("cluster-id is set neither by a flag nor in " + directory);
         }
-        return new ClusterConfiguration(
-                clusterId, addresses.stream().map(ReplicaAddress::parse).toList());
+        return ClusterConfiguration.parse(clusterId, addresses);
     }
 
     /** Returns whether the cluster is known to have had neither TLS nor tokens. */

@@ -24,6 +24,7 @@ import io.cinnabar.server.runtime.JavaHeapPrefaulter;
 import io.cinnabar.server.runtime.ProcessOutput;
 import io.cinnabar.storage.file.RuntimeDirectory;
 import io.cinnabar.storage.log.LogSettings;
+import io.cinnabar.transport.RemovedReplicaException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
@@ -169,7 +170,10 @@ public final class StartCommand implements Callable<Integer> {
         server.startHttp(HttpSettings.DEFAULT);
 
         // The disk is consistent at every instant, so the process ends without freeing anything.
-        server.getFailure().thenRun(() -> haltProcess(ExitCode.SOFTWARE)).join();
+        server.getFailure()
+                .thenAccept(cause ->
+                        haltProcess(cause instanceof RemovedReplicaException ? ExitCode.OK : ExitCode.SOFTWARE))
+                .join();
         return ExitCode.SOFTWARE;
     }
 

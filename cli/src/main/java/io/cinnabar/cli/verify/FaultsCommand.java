@@ -29,6 +29,8 @@ import picocli.CommandLine.Spec;
         description =
                 "Kills, pauses, partitions, erases and rolls back replica processes under load, and checks every reply.")
 final class FaultsCommand implements Callable<Integer> {
+    private static final int SPARE_COUNT = 14;
+
     @Spec
     @SuppressWarnings("NullAway.Init")
     private CommandSpec spec;
@@ -44,6 +46,9 @@ final class FaultsCommand implements Callable<Integer> {
 
     @Option(names = "--readers", paramLabel = "N", description = "The number of readers, which fail too.")
     private int readerCount;
+
+    @Option(names = "--membership", description = "Add, move and remove voters amid the faults.")
+    private boolean hasMembershipChanges;
 
     @Option(
             names = "--rate",
@@ -103,6 +108,7 @@ final class FaultsCommand implements Callable<Integer> {
                         .withDiskBytes(diskBytes)
                         .withBasePort(basePort)
                         .withReaderCount(readerCount)
+                        .withSpareCount(hasMembershipChanges ? SPARE_COUNT : 0)
                         .withSites(hasSites ? SiteNetwork.createStandard(replicaCount) : null)
                         .withTls(isTlsEnabled))
                 : run.runOnRemoteCluster(ClientSettings.load(clientFile));

@@ -59,10 +59,13 @@ abstract class ClusterUnderLoad {
     CinnabarClient client;
 
     void startCluster(int replicaCount) throws IOException {
+        startCluster(LocalClusterOptions.ofReplicaCount(replicaCount));
+    }
+
+    void startCluster(LocalClusterOptions options) throws IOException {
         Installation.installLauncher();
         cluster = new FaultCluster(
-                LocalClusterOptions.ofReplicaCount(replicaCount)
-                        .withDirectory(directory.resolve("cluster"))
+                options.withDirectory(directory.resolve("cluster"))
                         .withStartArguments(FaultCluster.SMALL_LOG_ARGUMENTS),
                 findings,
                 event -> System.out.println(Instant.now() + " " + event));

@@ -3,6 +3,8 @@ package io.cinnabar.client.admin;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.AdminRequest;
+import io.cinnabar.protocol.admin.MembershipStatus;
+import io.cinnabar.protocol.admin.MembershipStatus.Phase;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.admin.StateDigest;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -71,10 +74,11 @@ public final class ClusterAdministrator {
     }
 
     public List<MemberStatus> getStatuses() {
-        List<String> addresses = client.getMembers().join();
+
         List<CompletableFuture<MemberStatus>> replies = new ArrayList<>();
-        for (String address : addresses) {
-            int replicaId = replies.size() + 1;
+        for (Map.Entry<Integer, String> member : client.getMembersById().join().entrySet()) {
+            int replicaId = member.getKey();
+            String address = member.getValue();
             replies.add(client.administer(replicaId, AdminRequest.GET_STATUS)
                     .handle((status, failure) ->
                             new MemberStatus(replicaId, address, status, failure == null ? null : failure.getMessage()))
@@ -91,9 +95,11 @@ public final class ClusterAdministrator {
         return pollUntil(ClusterAdministrator::isHealthy);
     }
 
-    /** Returns whether there is a leader and every replica is {@linkplain ReplicaStatus#isReady ready}. */
+    /** Returns whether there is a leader, no change of membership is in progress, and every replica is {@linkplain ReplicaStatus#isReady ready}. */
     public static boolean isHealthy(List<MemberStatus> members) {
-        return findLeader(members).isPresent()
+        return findLeader(members)
+                        .filter(leader -> getMembership(leader, members).phase() == Phase.STABLE)
+                        .isPresent()
                 && members.stream().map(MemberStatus::status).allMatch(status -> status != null && status.isReady());
     }
 
@@ -106,8 +112,9 @@ public final class ClusterAdministrator {
 
     /** Makes {@code targetId} the leader, or any other replica if it is 0, and returns the new leader's status. */
     public ReplicaStatus transferLeadership(int targetId) throws InterruptedException {
-        int replicaCount = client.getMembers().join().size();
-        if (targetId < 0 || targetId > replicaCount || (targetId == 0 && replicaCount == 1)) {
+        Set<Integer> replicaIds = client.getMembersById().join().keySet();
+        int replicaCount = replicaIds.size();
+        if (targetId == 0 ? replicaCount == 1 : !replicaIds.contains(targetId)) {
             throw new IllegalArgumentException(
                     "replica=%d cannot take over in a cluster of %d".formatted(targetId, replicaCount));
         }
@@ -291,7 +298,75 @@ public final class ClusterAdministrator {
     }
 
     private static boolean isMajority(List<MemberStatus> members, Predicate<ReplicaStatus> condition) {
-        return streamAnswers(members).filter(condition).count() > members.size() / 2;
+        return MembershipStatus.findNewest(streamAnswers(members).toList(), members.size())
+                .isQuorum(replicaId -> hasStatus(members, replicaId, condition));
+    }
+
+    private static MembershipStatus getMembership(ReplicaStatus status, List<MemberStatus> members) {
+        return MembershipStatus.findNewest(List.of(status), members.size());
+    }
+
+    /** Returns the leader's membership, once a quorum has stored it. */
+    public MembershipStatus readMembership() throws InterruptedException {
+        return waitForMembership(membership -> true, "no replica is the leader of a majority");
+    }
+
+    /** Returns the membership once no change is in progress. */
+    public MembershipStatus waitForStableMembership() throws InterruptedException {
+        return waitForMembership(
+                membership -> membership.phase() == Phase.STABLE,
+                "the change of membership, which continues, did not end");
+    }
+
+    /**
+     * Begins a change to {@code voterIds}, or cancels the one in progress if those are the current voters. Returns the
+     * membership once a quorum has stored the request.
+     *
+     * @param changeCount that of the membership to which the request applies
+     */
+    public MembershipStatus requestVoters(int changeCount, List<Integer> voterIds) throws InterruptedException {
+        AdminRequest request = AdminRequest.createVoterChange(changeCount, voterIds);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        Predicate<MembershipStatus> isAnswered = membership -> membership.changeCount() > changeCount
+                || membership.listTargetIds().equals(voterIds);
+        Optional<MembershipStatus> answer = Optional.empty();
+        while (answer.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            // A leader that fails can lose the request.
+            findConfirmedLeader(getStatuses()).ifPresent(leader -> client.administer(leader.replicaId(), request));
+            answer = findAgreedMembership(pollUntil(
+                            members -> findAgreedMembership(members)
+                                    .filter(isAnswered)
+                                    .isPresent(),
+                            System.nanoTime() + MIN_RESEND_NANOS))
+                    .filter(isAnswered);
+        }
+        MembershipStatus membership = answer.orElseThrow(
+                () -> createTimeoutError("repeat the command: no quorum stored the change to voters=" + voterIds));
+        if (!membership.listTargetIds().equals(voterIds)) {
+            throw new IllegalStateException(
+                    "another change came first, and the voters are " + membership.listTargetIds());
+        }
+        return membership;
+    }
+
+    private MembershipStatus waitForMembership(Predicate<MembershipStatus> condition, String problem)
+            throws InterruptedException {
+        List<MemberStatus> members = pollUntil(
+                polled -> findAgreedMembership(polled).filter(condition).isPresent());
+        String warnings = findLeader(members)
+                .map(leader -> String.join(" ", leader.health().warnings()))
+                .orElse("");
+        return findAgreedMembership(members)
+                .filter(condition)
+                .orElseThrow(() -> new IllegalStateException(
+                        (createTimeoutError(problem).getMessage() + ". " + warnings).strip()));
+    }
+
+    private static Optional<MembershipStatus> findAgreedMembership(List<MemberStatus> members) {
+        return findConfirmedLeader(members)
+                .map(leader -> getMembership(leader, members))
+                .filter(membership -> isMajority(
+                        members, status -> getMembership(status, members).equals(membership)));
     }
 
     private static boolean hasStatus(List<MemberStatus> members, int replicaId, Predicate<ReplicaStatus> condition) {

@@ -55,7 +55,8 @@ class ClusterAdministratorTests {
                         List.of(),
                         new VersionRange(7, 8),
                         "",
-                        false));
+                        false,
+                        null));
     }
 
     private static MemberStatus createMember(int replicaId, Role role, long term) {

@@ -2,6 +2,7 @@ package io.cinnabar.protocol.admin;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import java.util.List;
 
 /**
  * A request to one replica, which starts the action and answers at once with its {@link ReplicaStatus}. The caller
@@ -9,8 +10,9 @@ import io.cinnabar.protocol.ByteWriter;
  *
  * @param argument the target replica id of {@link Action#TRANSFER_LEADERSHIP}, where 0 lets the leader choose, the
  *     id of the file for {@link Action#VERIFY_DETAILS}, the member id for {@link Action#REMOVE_READER}, or the version for {@link Action#FINALIZE_UPGRADE}
+ * @param voterIds empty except for {@link Action#CHANGE_VOTERS}
  */
-public record AdminRequest(Action action, int argument) {
+public record AdminRequest(Action action, int argument, List<Integer> voterIds) {
     public static final AdminRequest GET_STATUS = new AdminRequest(Action.GET_STATUS, 0);
     public static final AdminRequest COMPUTE_DIGEST = new AdminRequest(Action.COMPUTE_DIGEST, 0);
     public static final AdminRequest CHECKPOINT = new AdminRequest(Action.CHECKPOINT, 0);
@@ -28,16 +30,33 @@ public record AdminRequest(Action action, int argument) {
         /** Raises the replica's cluster version, if its release has that version. Its peers then adopt it. */
         FINALIZE_UPGRADE,
         /** Makes a voter refuse a reader for ever. The answer follows once that is stored. */
-        REMOVE_READER;
+        REMOVE_READER,
+        /** Makes the leader begin or cancel a change of membership. The argument is {@link MembershipStatus#changeCount}. */
+        CHANGE_VOTERS;
 
         private boolean hasWideArgument() {
-            return this == VERIFY_DETAILS || this == REMOVE_READER;
+            return this == VERIFY_DETAILS || this == REMOVE_READER || this == CHANGE_VOTERS;
         }
+    }
+
+    public AdminRequest {
+        voterIds = List.copyOf(voterIds);
+    }
+
+    public AdminRequest(Action action, int argument) {
+        this(action, argument, List.of());
+    }
+
+    public static AdminRequest createVoterChange(int changeCount, List<Integer> voterIds) {
+        return new AdminRequest(Action.CHANGE_VOTERS, changeCount, voterIds);
     }
 
     public static AdminRequest decode(ByteReader reader) {
         Action action = reader.readEnum(Action.values());
-        return new AdminRequest(action, action.hasWideArgument() ? reader.readInt() : reader.readUnsignedByte());
+        return new AdminRequest(
+                action,
+                action.hasWideArgument() ? reader.readInt() : reader.readUnsignedByte(),
+                action == Action.CHANGE_VOTERS ? reader.readList(ByteReader::readUnsignedByte) : List.of());
     }
 
     public void encode(ByteWriter writer) {
@@ -46,6 +65,9 @@ public record AdminRequest(Action action, int argument) {
             writer.writeInt(argument);
         } else {
             writer.writeByte(argument);
+        }
+        if (action == Action.CHANGE_VOTERS) {
+            writer.writeList(voterIds, (id, output) -> output.writeByte(id));
         }
     }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 
 /**
@@ -22,30 +23,38 @@ public record ClusterHealth(
         int failureTolerance,
         List<String> warnings) {
 
-    /** {@code statuses} are of those among the {@code replicaCount} members that answered. */
-    public static ClusterHealth evaluate(Collection<ReplicaStatus> statuses, int replicaCount, Instant now) {
-        int majorityCount = replicaCount / 2 + 1;
+    /** {@code statuses} are of those among the {@code listedCount} members that answered. */
+    public static ClusterHealth evaluate(Collection<ReplicaStatus> statuses, int listedCount, Instant now) {
+        MembershipStatus membership = MembershipStatus.findNewest(statuses, listedCount);
+        int replicaCount = membership.listMemberIds().size();
         SalesState sales = statuses.stream()
                 .map(status -> status.health().sales())
                 .min(Comparator.naturalOrder())
-                .filter(best -> best.isOperational() || statuses.size() >= majorityCount)
+                .filter(best ->
+                        best.isOperational() || membership.isQuorum(listIds(statuses, status -> true)::contains))
                 .orElse(SalesState.UNREACHABLE);
-        int votingCount = countStatuses(statuses, ReplicaStatus::isVoting);
-        // Commits prove that a majority votes, even if the observer does not reach it.
-        int provenVotingCount = sales.isOperational() ? Math.max(votingCount, majorityCount) : votingCount;
+        List<Integer> votingIds = listIds(statuses, ReplicaStatus::isVoting);
+        int spareCount = membership.countSpareVoters(votingIds::contains);
         List<String> warnings = new ArrayList<>();
         if (statuses.size() < replicaCount && sales != SalesState.UNREACHABLE) {
             warnings.add("Only %d of %d replicas answer.".formatted(statuses.size(), replicaCount));
         }
+        if (membership.phase() != MembershipStatus.Phase.STABLE) {
+            warnings.add("The voters are changing to %s, in the phase %s."
+                    .formatted(
+                            membership.listTargetIds(),
+                            membership.phase().name().toLowerCase(Locale.ROOT)));
+        }
         SiteWarnings.findWarning(
-                        statuses.stream().map(status -> status.health().site()).toList(), replicaCount)
+                        statuses.stream()
+                                .filter(status -> membership.listTargetIds().contains(status.replicaId()))
+                                .map(status -> status.health().site())
+                                .toList(),
+                        membership.listTargetIds().size())
                 .ifPresent(warnings::add);
-        List<Integer> staleIds = statuses.stream()
-                .filter(status -> status.health().isStale())
-                .map(ReplicaStatus::replicaId)
-                .sorted()
-                .toList();
-        if (replicaCount - staleIds.size() < majorityCount && !sales.isOperational()) {
+        List<Integer> staleIds =
+                listIds(statuses, status -> status.health().isStale() && membership.isVoter(status.replicaId()));
+        if (!membership.isQuorum(replicaId -> !staleIds.contains(replicaId)) && !sales.isOperational()) {
             warnings.add(
                     ("Replicas %s have lost data or run on copied directories, and the others are no majority. Start or"
                                     + " replace each replica that is down, since copies wait for all. If this then"
@@ -76,15 +85,16 @@ public record ClusterHealth(
         }
         statuses.stream()
                 .sorted(Comparator.comparingInt(ReplicaStatus::replicaId))
-                .forEach(status -> warnings.addAll(listWarnings(status, sales, now)));
+                .forEach(status -> warnings.addAll(listWarnings(status, membership, sales, now)));
         return new ClusterHealth(
                 sales,
                 sales == SalesState.RUNNING && fullPartitionCount > 0
                         ? "Sales are running, except on the departures of full partitions."
                         : formatSummary(sales, statuses.size(), replicaCount),
-                votingCount,
-                countStatuses(statuses, status -> status.health().isComplete()),
-                provenVotingCount - majorityCount,
+                votingIds.size(),
+                listIds(statuses, status -> status.health().isComplete()).size(),
+                // Commits prove that a majority votes, even if the observer does not reach it.
+                sales.isOperational() ? Math.max(spareCount, 0) : spareCount,
                 List.copyOf(warnings));
     }
 
@@ -101,12 +111,13 @@ public record ClusterHealth(
         };
     }
 
-    private static List<String> listWarnings(ReplicaStatus status, SalesState clusterSales, Instant now) {
+    private static List<String> listWarnings(
+            ReplicaStatus status, MembershipStatus membership, SalesState clusterSales, Instant now) {
         ReplicaHealth health = status.health();
         List<String> warnings = new ArrayList<>();
         if (health.isDiskStalled()) {
             warnings.add("A sync hangs on replica %d, so it does not vote.".formatted(status.replicaId()));
-        } else if (!status.isVoting() && clusterSales.isOperational()) {
+        } else if (!status.isVoting() && membership.isVoter(status.replicaId()) && clusterSales.isOperational()) {
             warnings.add("Replica %d does not vote.".formatted(status.replicaId()));
         }
         // The status has no flag for a force, but damage that a start finds makes any other disk stale.
@@ -136,7 +147,11 @@ public record ClusterHealth(
         return warnings;
     }
 
-    private static int countStatuses(Collection<ReplicaStatus> statuses, Predicate<ReplicaStatus> condition) {
-        return (int) statuses.stream().filter(condition).count();
+    private static List<Integer> listIds(Collection<ReplicaStatus> statuses, Predicate<ReplicaStatus> condition) {
+        return statuses.stream()
+                .filter(condition)
+                .map(ReplicaStatus::replicaId)
+                .sorted()
+                .toList();
     }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param formatVersions from its cluster version to the last version of its release
  * @param site the name of its site; empty if it has none
  * @param lacksOnlyEvents whether it is incomplete only because it is fetching events of the change feed
+ * @param membership null for a reader, and for release 0.2.0
  */
 public record ReplicaHealth(
         SalesState sales,
@@ -38,7 +39,8 @@ public record ReplicaHealth(
         List<String> warnings,
         VersionRange formatVersions,
         String site,
-        boolean lacksOnlyEvents) {
+        boolean lacksOnlyEvents,
+        @Nullable MembershipStatus membership) {
     public static final long NO_CERTIFICATE = Long.MAX_VALUE;
 
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
@@ -63,7 +65,8 @@ public record ReplicaHealth(
                 List.of(),
                 SoftwareVersion.FORMAT_VERSIONS,
                 "",
-                false);
+                false,
+                null);
     }
 
     /** Returns null without TLS. */
@@ -86,12 +89,14 @@ public record ReplicaHealth(
         VersionRange formatVersions = new VersionRange(6, 6);
         String site = "";
         boolean lacksOnlyEvents = false;
+        MembershipStatus membership = null;
         if (reader.getRemaining() > 0) {
             warnings = reader.readList(ByteReader::readString);
             sales = reader.readBoolean() ? SalesState.CLOCK_UNSYNCHRONIZED : sales;
             formatVersions = VersionRange.decode(reader);
             site = reader.readString();
             lacksOnlyEvents = reader.readBoolean();
+            membership = reader.readBoolean() ? MembershipStatus.decode(reader) : null;
         }
         return new ReplicaHealth(
                 sales,
@@ -106,7 +111,8 @@ public record ReplicaHealth(
                 warnings,
                 formatVersions,
                 site,
-                lacksOnlyEvents);
+                lacksOnlyEvents,
+                membership);
     }
 
     void encode(ByteWriter writer) {
@@ -117,6 +123,9 @@ public record ReplicaHealth(
         writer.writeList(warnings, (warning, output) -> output.writeString(warning));
         writer.writeBoolean(sales == SalesState.CLOCK_UNSYNCHRONIZED);
         formatVersions.encode(writer);
-        writer.writeString(site).writeBoolean(lacksOnlyEvents);
+        writer.writeString(site).writeBoolean(lacksOnlyEvents).writeBoolean(membership != null);
+        if (membership != null) {
+            membership.encode(writer);
+        }
     }
 }

@@ -8,7 +8,7 @@ import java.util.UUID;
 /**
  * Accepts a client's connection.
  *
- * @param members the HOST:PORT on which each replica accepts clients; element 0 is replica 1
+ * @param members the voters, and the replicas that a change adds or removes
  * @param site that of the answering replica; empty if it has none
  * @param lastReaderNumber unless it is 0, a {@link FrameType#READERS} frame follows to a client that accepts those
  */
@@ -17,7 +17,7 @@ public record Welcome(
         int replicaId,
         Role role,
         ServingState state,
-        List<String> members,
+        MemberList members,
         String site,
         int lastReaderNumber) {
     /** By wire code. Clients of 0.1.x reject any other code, so {@link Role#DETAILS} is announced as {@link Role#READ}, and a retailer as a seller. */
@@ -26,11 +26,10 @@ public record Welcome(
     public Welcome {
         role = role == Role.DETAILS ? Role.READ : role;
         role = role == Role.RETAIL ? Role.SELL : role;
-        members = List.copyOf(members);
     }
 
     /** Creates the welcome of a cluster that has never had a reader. */
-    public Welcome(UUID clusterId, int replicaId, Role role, ServingState state, List<String> members, String site) {
+    public Welcome(UUID clusterId, int replicaId, Role role, ServingState state, MemberList members, String site) {
         this(clusterId, replicaId, role, state, members, site, 0);
     }
 
@@ -42,9 +41,14 @@ public record Welcome(
         ServingState state = ServingState.decode(reader);
         List<String> members = reader.readList(ByteReader::readString);
         // The welcome of release 0.2.0 ends here.
-        return reader.getRemaining() == 0
-                ? new Welcome(clusterId, shortId, role, state, members, "")
-                : new Welcome(clusterId, reader.readInt(), role, state, members, reader.readString(), reader.readInt());
+        if (reader.getRemaining() == 0) {
+            return new Welcome(clusterId, shortId, role, state, MemberList.createInitial(members), "");
+        }
+        int replicaId = reader.readInt();
+        String site = reader.readString();
+        int lastReaderNumber = reader.readInt();
+        return new Welcome(
+                clusterId, replicaId, role, state, MemberList.decodeIds(members, reader), site, lastReaderNumber);
     }
 
     public byte[] encode() {
@@ -53,10 +57,10 @@ public record Welcome(
                 .writeLong(clusterId.getLeastSignificantBits())
                 .writeByte(ReaderIds.toShortId(replicaId))
                 .writeByte(List.of(ANNOUNCED_ROLES).indexOf(role));
-        state.encode(writer).writeList(members, (member, target) -> target.writeString(member));
-        return writer.writeInt(replicaId)
+        members.encodeAddresses(state.encode(writer))
+                .writeInt(replicaId)
                 .writeString(site)
-                .writeInt(lastReaderNumber)
-                .finish();
+                .writeInt(lastReaderNumber);
+        return members.encodeIds(writer).finish();
     }
 }

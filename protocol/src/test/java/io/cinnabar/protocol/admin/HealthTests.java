@@ -8,6 +8,7 @@ import io.cinnabar.protocol.SoftwareVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,7 +79,8 @@ class HealthTests {
                 List.of("The link is slow."),
                 SoftwareVersion.FORMAT_VERSIONS,
                 "",
-                false);
+                false,
+                null);
         ByteWriter writer = new ByteWriter();
         createStatus(1, health, List.of()).encode(writer);
         ReplicaStatus decoded = ReplicaStatus.decode(new ByteReader(writer.finish()));
@@ -187,7 +189,8 @@ class HealthTests {
                 List.of(),
                 SoftwareVersion.FORMAT_VERSIONS,
                 "",
-                false);
+                false,
+                null);
     }
 
     private static List<String> listWarnings(Duration validity) {
@@ -197,7 +200,14 @@ class HealthTests {
 
     private static ClusterHealth evaluateFive(SalesState... states) {
         return ClusterHealth.evaluate(
-                Stream.of(states).map(sales -> createStatus(sales, true, NOW)).toList(), 5, NOW);
+                IntStream.range(0, states.length)
+                        .mapToObj(index -> createStatus(
+                                index + 1,
+                                createStatus(states[index], true, NOW).health(),
+                                List.of()))
+                        .toList(),
+                5,
+                NOW);
     }
 
     private static ReplicaStatus createStatus(SalesState sales, boolean isComplete, Instant expiryTime) {
@@ -216,7 +226,8 @@ class HealthTests {
                         List.of(),
                         SoftwareVersion.FORMAT_VERSIONS,
                         "",
-                        false),
+                        false,
+                        null),
                 List.of());
     }
 

@@ -447,7 +447,8 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
                 warnings,
                 environment.version().getRange(),
                 getSiteName(),
-                /* lacksOnlyEvents= */ false);
+                /* lacksOnlyEvents= */ false,
+                /* membership= */ null);
     }
 
     private final class UpstreamListener implements Upstream.Listener {

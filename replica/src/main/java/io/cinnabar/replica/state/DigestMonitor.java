@@ -1,8 +1,8 @@
 package io.cinnabar.replica.state;
 
+import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
-import io.cinnabar.cluster.Quorum;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.replica.PeerMessageRouter;
@@ -22,18 +22,15 @@ public final class DigestMonitor {
     private static final int HISTORY_LENGTH = 8;
     private static final long BROADCAST_NANOS = 1_000_000_000;
 
-    private final int replicaId;
-    private final int replicaCount;
+    private final CurrentMembership membership;
     private final PeerTransport transport;
     private final Consumer<String> divergenceListener;
     private final List<StateDigest> digests = new ArrayList<>();
     private final Map<Integer, List<StateDigest>> digestsByPeerId = new HashMap<>();
     private long broadcastNanos;
 
-    public DigestMonitor(
-            int replicaId, int replicaCount, PeerTransport transport, Consumer<String> divergenceListener) {
-        this.replicaId = replicaId;
-        this.replicaCount = replicaCount;
+    public DigestMonitor(CurrentMembership membership, PeerTransport transport, Consumer<String> divergenceListener) {
+        this.membership = membership;
         this.transport = transport;
         this.divergenceListener = divergenceListener;
     }
@@ -81,12 +78,12 @@ public final class DigestMonitor {
                 .writeEnum(PeerMessageType.DIGESTS)
                 .writeList(digests, StateDigest::encode)
                 .finish();
-        transport.broadcastControl(replicaId, replicaCount, message);
+        transport.broadcastControl(membership, message);
     }
 
     private void compareDigests() {
         String divergence = findDivergence(
-                digests, digestsByPeerId, peerIds -> Quorum.of(replicaCount).isMajority(peerIds.size()));
+                digests, digestsByPeerId, peerIds -> membership.get().isQuorum(peerIds::contains));
         if (divergence != null) {
             divergenceListener.accept(divergence);
         }

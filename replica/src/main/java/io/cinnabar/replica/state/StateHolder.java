@@ -93,14 +93,11 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         this.core = core;
         this.observer = observer;
         this.damageListener = damageListener;
-        digestMonitor = new DigestMonitor(
-                environment.getReplicaId(),
-                environment.getReplicaCount(),
-                environment.transport(),
-                this::reportDivergence);
+        digestMonitor = new DigestMonitor(environment.membership(), environment.transport(), this::reportDivergence);
         checkpointer = new Checkpointer(
                 store,
-                settings.checkpoint().staggerForReplica(environment.getReplicaId()),
+                settings.checkpoint()
+                        .staggerForReplica(1 + environment.membership().getOwnRank()),
                 environment.stateMachines(),
                 core,
                 environment.executors().background(),

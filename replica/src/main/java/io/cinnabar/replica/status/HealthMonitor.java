@@ -120,7 +120,8 @@ public final class HealthMonitor {
                 warnings,
                 formatVersions,
                 siteName,
-                hasWholeState && !isDiskStalled && !hasAllEvents);
+                hasWholeState && !isDiskStalled && !hasAllEvents,
+                raftEffects.getRaft().getMembership().toStatus());
     }
 
     /** Every replica names its own clock, so the cluster's status lists them all. */

@@ -1,5 +1,6 @@
 package io.cinnabar.replica.storage;
 
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.consensus.RaftMetadata;
 import io.cinnabar.consensus.RestartState;
 import io.cinnabar.engine.StateMachine;
@@ -79,6 +80,14 @@ public record ReplicaStorage(
             distrustCheckpoint(fileSystem);
             directory.writeForcedMetadata(RaftMetadata.forceVoting(
                     StoredRaftMetadata.readMetadata(directory), identity.replicaCount(), wallMillis));
+        }
+    }
+
+    /** Returns the membership that a stopped replica has stored. That of an empty disk is the initial one. */
+    public static Membership readMembership(FileSystem fileSystem, DirectoryIdentity identity) {
+        try (DataDirectory directory = DataDirectory.open(fileSystem, identity)) {
+            UnconvertedData.requireAbsent(fileSystem, directory);
+            return RaftMetadata.readMembership(StoredRaftMetadata.readMetadata(directory), identity.replicaCount());
         }
     }
 

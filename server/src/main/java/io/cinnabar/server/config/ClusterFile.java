@@ -2,7 +2,6 @@ package io.cinnabar.server.config;
 
 import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.cluster.ClusterConfiguration;
-import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.transport.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +32,7 @@ public final class ClusterFile {
                 # Every replica's address, in the order of the ids, for `cinnabar token`, `certificate` and `replace`.
                 cluster-id=%s
                 replicas=%s
-                """.formatted(cluster.clusterId(), cluster.formatAddresses()));
+                """.formatted(cluster.clusterId(), cluster.formatReplicas()));
         PrivateFiles.inheritDirectoryOwner(file);
     }
 
@@ -73,9 +72,7 @@ public final class ClusterFile {
                     "expected cluster-id and replicas in file=%s, which `cinnabar format` writes".formatted(record));
         }
         try {
-            return new ClusterConfiguration(
-                    UUID.fromString(clusterId),
-                    addresses.stream().map(ReplicaAddress::parse).toList());
+            return ClusterConfiguration.parse(UUID.fromString(clusterId), addresses);
         } catch (IllegalArgumentException invalid) {
             throw new IllegalArgumentException("file=%s: %s".formatted(source, invalid.getMessage()), invalid);
         }

@@ -53,16 +53,16 @@ public final class ClusterFormatter {
             @Nullable InitialState initialState)
             throws IOException {
         ClusterConfiguration cluster = new ClusterConfiguration(UUID.randomUUID(), addresses);
-        sites.requireReplicaCount(cluster.getReplicaCount());
+        sites.requireReplicaCount(addresses.size());
         sites.requireKnownPreferredNames();
         cluster.requireDisjointPorts();
-        for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
+        for (int replicaId : cluster.getReplicaIds().toArray()) {
             requireAbsent(resolveReplicaDirectory(directory, replicaId));
         }
         requireAbsent(directory.resolve(CredentialIssuer.CLIENT_PROPERTIES));
 
         CredentialIssuer.format(directory, cluster, forceTls, /* isRestored= */ initialState != null);
-        for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
+        for (int replicaId : cluster.getReplicaIds().toArray()) {
             FileSystem dataDirectory = PrivateFiles.openDirectory(
                     resolveReplicaDirectory(directory, replicaId).resolve(DATA_DIRECTORY));
             ReplicaStorage.format(dataDirectory, DirectoryIdentity.of(cluster, replicaId));
@@ -75,7 +75,7 @@ public final class ClusterFormatter {
         }
         SiteFile.write(directory, sites);
         // These come last, so that no replica of an interrupted restore can start without its state.
-        for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
+        for (int replicaId : cluster.getReplicaIds().toArray()) {
             writeConfiguration(
                     resolveReplicaDirectory(directory, replicaId),
                     cluster,
@@ -105,6 +105,6 @@ public final class ClusterFormatter {
                 cluster-id=%s
                 replica-id=%d
                 replicas=%s
-                """.formatted(cluster.clusterId(), replicaId, cluster.formatAddresses()) + extraLines);
+                """.formatted(cluster.clusterId(), replicaId, cluster.formatReplicas()) + extraLines);
     }
 }

@@ -125,7 +125,7 @@ public final class ReaderDirectories {
                 reader=%d
                 reader-address=%s
                 replicas=%s
-                """.formatted(cluster.clusterId(), number, address, cluster.formatAddresses())
+                """.formatted(cluster.clusterId(), number, address, cluster.formatReplicas())
                         + (site.isNamed() ? "site=" + site.name() + "\n" : ""));
         return readerId;
     }

@@ -3,6 +3,7 @@ package io.cinnabar.server.config;
 import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.cluster.SiteLayout;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.transport.security.FormerTokensMarker;
@@ -51,17 +52,34 @@ public final class ReplicaReplacer {
             @Nullable String siteName,
             Path outputDirectory)
             throws IOException {
-        ClusterConfiguration cluster = ClusterFile.read(clusterDirectory).withAddress(replicaId, address);
+        ClusterConfiguration former = ClusterFile.read(clusterDirectory);
+        if (!former.getReplicaIds().contains(replicaId)) {
+            throw new IllegalArgumentException(
+                    "replicaId=%d is not among replicaIds=%s".formatted(replicaId, former.getReplicaIds()));
+        }
+        ClusterConfiguration cluster = former.withAddress(replicaId, address);
         cluster.requireDisjointPorts();
-        SiteLayout sites = SiteFile.read(clusterDirectory, cluster.getReplicaCount());
+        SiteLayout sites =
+                SiteFile.read(clusterDirectory, cluster.getReplicaIds().getHighestId());
         if (siteName != null && sites.isEmpty()) {
             throw new IllegalArgumentException("site=%s needs the sites of all replicas in file=%s"
                     .formatted(siteName, clusterDirectory.resolve(SiteFile.NAME)));
         }
         sites = siteName == null ? sites : sites.withSite(replicaId, siteName);
-        CredentialIssuer issuer = new CredentialIssuer(clusterDirectory, cluster);
-        issuer.requireAuthorityFor(address);
+        new CredentialIssuer(clusterDirectory, cluster).requireAuthorityFor(address);
         ClusterFormatter.requireAbsent(outputDirectory);
+
+        writeMachineDirectory(clusterDirectory, cluster, sites, replicaId, outputDirectory);
+        SiteFile.write(clusterDirectory, sites);
+        // A predecessor keeps its address, or it could take the ports of its successor.
+        recordAddresses(clusterDirectory, cluster, ReplicaSet.of(replicaId));
+    }
+
+    /** Writes the credentials and the settings of a new machine, which has a new generation and no data. */
+    static void writeMachineDirectory(
+            Path clusterDirectory, ClusterConfiguration cluster, SiteLayout sites, int replicaId, Path outputDirectory)
+            throws IOException {
+        CredentialIssuer issuer = new CredentialIssuer(clusterDirectory, cluster);
 
         String generationLine = Generations.issueNext(clusterDirectory, replicaId);
         if (issuer.hasAuthority()) {
@@ -75,20 +93,28 @@ public final class ReplicaReplacer {
         }
         ClusterFormatter.writeConfiguration(
                 outputDirectory, cluster, replicaId, generationLine + SiteFile.formatReplicaSettings(sites, replicaId));
-        SiteFile.write(clusterDirectory, sites);
+    }
+
+    /** Writes the addresses to the cluster's record, and to all settings but those of {@code unchangedIds} and of removed replicas. */
+    static void recordAddresses(Path clusterDirectory, ClusterConfiguration cluster, ReplicaSet unchangedIds)
+            throws IOException {
+        List<String> changedIds = cluster.getReplicaIds().subtract(unchangedIds).stream()
+                .mapToObj(String::valueOf)
+                .toList();
         ClusterFile.write(clusterDirectory, cluster);
         for (Path file : findFiles(clusterDirectory, "(cinnabar|client(-.+)?)\\.properties")) {
             String content = SettingsFiles.readText(file);
-            // A predecessor keeps its address, or it could take the ports of its successor.
             String fileReplicaId = SettingsFiles.readProperties(file).getProperty("replica-id", "");
             if (content.contains(cluster.clusterId().toString())
-                    && !fileReplicaId.strip().equals(String.valueOf(replicaId))) {
-                String addresses = Matcher.quoteReplacement(cluster.formatAddresses());
-                PrivateFiles.writeFile(
-                        file.toRealPath(),
-                        content.replaceAll("(?m)^\\h*(addresses|replicas)\\h*[=:].*$", "$1=" + addresses));
+                    && (fileReplicaId.isBlank() || changedIds.contains(fileReplicaId.strip()))) {
+                content = replaceValue(content, "addresses", cluster.formatAddresses());
+                PrivateFiles.writeFile(file.toRealPath(), replaceValue(content, "replicas", cluster.formatReplicas()));
             }
         }
+    }
+
+    private static String replaceValue(String content, String key, String value) {
+        return content.replaceAll("(?m)^\\h*" + key + "\\h*[=:].*$", Matcher.quoteReplacement(key + "=" + value));
     }
 
     /** Searches two levels, through symbolic links. {@link Files#find} would fail on a link to its own directory. */

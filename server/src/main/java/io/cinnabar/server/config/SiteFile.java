@@ -39,7 +39,8 @@ final class SiteFile {
         try {
             SiteLayout layout =
                     new SiteLayout(splitValue(properties, "sites"), splitValue(properties, "preferred-sites"));
-            layout.requireReplicaCount(replicaCount);
+            // It keeps the sites of removed replicas.
+            layout.requireReplicaCount(Math.max(replicaCount, layout.names().size()));
             return layout;
         } catch (IllegalArgumentException invalid) {
             throw new IllegalArgumentException("file=%s: %s".formatted(file, invalid.getMessage()), invalid);

@@ -1,5 +1,6 @@
 package io.cinnabar.server.runtime;
 
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
@@ -38,8 +39,11 @@ public final class CommitWitness implements PeerListener {
     public synchronized void onControlMessage(int peerId, byte[] message) {
         ByteReader reader = new ByteReader(message);
         try {
-            if (reader.readEnum(PeerMessageType.values()) == PeerMessageType.RAFT
-                    && RaftMessageCodec.decode(reader) instanceof AppendRequest request) {
+            if (reader.readEnum(PeerMessageType.values()) != PeerMessageType.RAFT) {
+                return;
+            }
+            Membership.decode(reader);
+            if (RaftMessageCodec.decode(reader) instanceof AppendRequest request) {
                 commitIndex = Math.max(commitIndex, request.commitIndex());
             }
         } catch (MalformedMessageException _) {

@@ -138,7 +138,7 @@ public final class CredentialIssuer {
             }
         }
         writeTokens(former.listTokens());
-        for (int replicaId = 1; replicaId <= configuration.getReplicaCount(); replicaId++) {
+        for (int replicaId : configuration.getReplicaIds().toArray()) {
             issueCertificate(replicaId);
         }
         PrivateFiles.writeFile(
@@ -181,7 +181,7 @@ public final class CredentialIssuer {
             throw new IOException("cannot generate the CA: " + failure.getMessage(), failure);
         }
         writeTokens(List.of());
-        for (int replicaId = 1; replicaId <= configuration.getReplicaCount(); replicaId++) {
+        for (int replicaId : configuration.getReplicaIds().toArray()) {
             issueCertificate(replicaId);
         }
         for (int readerId : ReaderDirectories.listReaders(clusterDirectory).keySet()) {
@@ -357,7 +357,7 @@ public final class CredentialIssuer {
     /** Writes the authority's copy last, so that an interrupted change can be repeated. */
     private void writeTokens(List<TokenEntry> entries) throws IOException {
         String content = TokenEntry.formatFile(entries);
-        for (int replicaId = 1; replicaId <= configuration.getReplicaCount(); replicaId++) {
+        for (int replicaId : configuration.getReplicaIds().toArray()) {
             PrivateFiles.writeFile(
                     resolveSecurityDirectory(clusterDirectory, replicaId).resolve(SecurityFiles.TOKENS), content);
         }

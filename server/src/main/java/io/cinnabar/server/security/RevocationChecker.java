@@ -70,7 +70,7 @@ public final class RevocationChecker {
             throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         Map<Integer, String> problems = new TreeMap<>();
-        for (int replicaId = 1; replicaId <= cluster.getReplicaCount(); replicaId++) {
+        for (int replicaId : cluster.getReplicaIds().toArray()) {
             problems.put(replicaId, "");
         }
         Set<Integer> askedReaderIds = new HashSet<>();
@@ -132,7 +132,7 @@ public final class RevocationChecker {
                     ? Optional.of("is " + ReaderIds.formatName(respondingId))
                     : Optional.of("still accepts it").filter(_ -> isAccepted);
         }
-        if (respondingId != replicaId || replicaCount != cluster.getReplicaCount()) {
+        if (respondingId != replicaId || replicaCount != cluster.getReplicaIds().size()) {
             return Optional.of("is replica %d of %d; list every replica, in the order of the ids, in %s"
                     .formatted(respondingId, replicaCount, clusterDirectory.resolve(ClusterFile.NAME)));
         }

@@ -39,6 +39,7 @@ import io.cinnabar.protocol.inventory.Receipt;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.replica.maintenance.MemoryLimit;
 import io.cinnabar.replica.maintenance.MemoryPressure;
 import io.cinnabar.transport.security.ServerSecurity;
@@ -384,7 +385,7 @@ class CapacityLimitTests {
                         configuration.clusterId(),
                         1,
                         configuration.getAddress(1),
-                        configuration::addresses,
+                        () -> MemberList.createInitial(configuration.addresses()),
                         security,
                         cluster.getServer(1).getReplica(),
                         InventoryStateMachine::create,

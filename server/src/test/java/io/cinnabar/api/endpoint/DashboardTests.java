@@ -13,6 +13,7 @@ import io.cinnabar.api.http.Route;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.admin.ClusterHealth;
+import io.cinnabar.protocol.admin.MembershipStatus;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.SalesState;
@@ -193,6 +194,7 @@ class DashboardTests {
                 health.votingCount(),
                 health.completeCount(),
                 health.failureTolerance(),
+                ClusterEndpoint.MembershipBody.from(MembershipStatus.createInitial(3)),
                 members,
                 List.of(),
                 List.of(),

@@ -575,7 +575,7 @@ class InventoryApiTests {
                         "/v1/availability",
                         "{'ranges': [%s]}".formatted(joinItems(65, index -> line)),
                         "outside 1..64"),
-                Arguments.of("/v1/admin/transfer-leadership", "{'replica_id': 2}", "outside 0..1"),
+                Arguments.of("/v1/admin/transfer-leadership", "{'replica_id': 2}", "neither 0 nor among [1]"),
                 Arguments.of("/v1/departures", formatLoad(101, DEFINITION), "outside 1..100"),
                 Arguments.of("/v1/departures", formatLoad(2, DEFINITION), "twice"),
                 Arguments.of(

@@ -25,7 +25,8 @@ final class Statuses {
                 List.of(),
                 SoftwareVersion.FORMAT_VERSIONS,
                 "",
-                false);
+                false,
+                null);
     }
 
     static ReplicaStatus createStatus(int replicaId, boolean isVoting, ReplicaHealth health) {

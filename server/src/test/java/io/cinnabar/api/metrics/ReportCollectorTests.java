@@ -11,7 +11,7 @@ class ReportCollectorTests {
     private static final ReplicaReport REPORT = new ReplicaReport(Samples.STATUS, 0, List.of(), List.of(), new byte[0]);
     private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private final ReportCollector collector = new ReportCollector(2, this::answerAsReplicaOne);
+    private final ReportCollector collector = new ReportCollector(() -> 2, this::answerAsReplicaOne);
 
     @Test
     void lateReportCountsInTheNextPollOnly() {

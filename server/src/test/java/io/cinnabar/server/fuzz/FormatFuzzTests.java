@@ -30,6 +30,7 @@ import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.InvalidRequest;
 import io.cinnabar.protocol.wire.Member;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.protocol.wire.ReplicaLoad;
 import io.cinnabar.protocol.wire.Role;
@@ -72,7 +73,14 @@ class FormatFuzzTests {
                         PeerHello::decode),
                 new Format(
                         "Welcome",
-                        new Welcome(CLUSTER_ID, 1, Role.SELL, state, List.of("a:1", "b:2"), "east").encode(),
+                        new Welcome(
+                                        CLUSTER_ID,
+                                        1,
+                                        Role.SELL,
+                                        state,
+                                        MemberList.createInitial(List.of("a:1", "b:2")),
+                                        "east")
+                                .encode(),
                         Welcome::decode),
                 new Format(
                         "ConnectionError",

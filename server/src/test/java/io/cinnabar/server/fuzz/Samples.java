@@ -68,7 +68,8 @@ public final class Samples {
                     List.of("A warning."),
                     SoftwareVersion.FORMAT_VERSIONS,
                     "east",
-                    false));
+                    false,
+                    null));
 
     public static final DepartureDefinition DEFINITION = new DepartureDefinition(
             new DepartureId("T1", LocalDate.of(2030, 1, 1)),

@@ -8,6 +8,7 @@ import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.wire.Member;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.transport.MemberTable;
 import io.cinnabar.transport.NettyPeerTransport;
@@ -64,7 +65,7 @@ public final class TestCluster implements AutoCloseable {
 
     public List<FakeHandler> startListeners() throws IOException {
         List<FakeHandler> handlers = new ArrayList<>();
-        for (int replicaId = 1; replicaId <= configuration.getReplicaCount(); replicaId++) {
+        for (int replicaId = 1; replicaId <= configuration.formattedCount(); replicaId++) {
             handlers.add(startListener(replicaId, ClientListenerSettings.DEFAULT));
         }
         return handlers;
@@ -79,7 +80,7 @@ public final class TestCluster implements AutoCloseable {
                         configuration.clusterId(),
                         replicaId,
                         configuration.getAddress(replicaId),
-                        configuration::addresses,
+                        () -> MemberList.createInitial(configuration.addresses()),
                         security,
                         handler,
                         Echo.Validator::new,

@@ -8,6 +8,7 @@ import io.cinnabar.verification.faults.history.Findings;
 import io.cinnabar.verification.faults.history.Promise;
 import io.cinnabar.verification.faults.injection.FaultCluster;
 import io.cinnabar.verification.faults.injection.FaultSchedule;
+import io.cinnabar.verification.faults.injection.MembershipFaults;
 import io.cinnabar.verification.faults.injection.ReaderFaults;
 import io.cinnabar.verification.faults.injection.SiteFaults;
 import io.cinnabar.verification.faults.workload.CheckedLoad;
@@ -15,6 +16,7 @@ import io.cinnabar.verification.faults.workload.ClusterMonitor;
 import io.cinnabar.verification.faults.workload.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -61,10 +63,17 @@ public record FaultRun(Duration duration, long seed, int requestsPerSecond, Cons
         return findings;
     }
 
-    /** With sites, a fault of a whole site precedes each other fault. */
+    /** A change of membership, if there are spare addresses, or a fault of a whole site precedes each other fault. */
     private Runnable createFaultStep(
             FaultCluster cluster, @Nullable SiteNetwork sites, CheckedLoad load, Findings findings) {
         FaultSchedule schedule = new FaultSchedule(cluster, load, seed, findings, eventLog);
+        if (!cluster.getProcesses().listSpareIds().isEmpty()) {
+            MembershipFaults changes = new MembershipFaults(cluster, load, seed, findings, eventLog);
+            return () -> {
+                changes.injectNextChange();
+                schedule.injectNextFault();
+            };
+        }
         if (sites == null) {
             return schedule::injectNextFault;
         }
@@ -78,12 +87,12 @@ public record FaultRun(Duration duration, long seed, int requestsPerSecond, Cons
     /** Checks a running cluster and injects no faults. Those of others must last under a minute and end with the run. */
     public Findings runOnRemoteCluster(ClientSettings settings) {
         Findings findings = new Findings();
-        int replicaCount;
+        List<Integer> replicaIds;
         try (CinnabarClient client = CinnabarClient.connect(settings)) {
-            replicaCount = Polling.waitForResult("a replica answers", client::getMembers)
-                    .size();
+            replicaIds = List.copyOf(Polling.waitForResult("a replica answers", client::getMembersById)
+                    .keySet());
         }
-        try (ClusterMonitor monitor = new ClusterMonitor(settings, replicaCount, findings)) {
+        try (ClusterMonitor monitor = new ClusterMonitor(settings, replicaIds, findings)) {
             try {
                 runLoad(settings, monitor, findings, load -> () -> logStall(load), () -> {});
             } catch (Polling.NoProgressException e) {

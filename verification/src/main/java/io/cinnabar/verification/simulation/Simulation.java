@@ -17,6 +17,7 @@ import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulationContext;
 import io.cinnabar.verification.simulation.fault.FaultInjector;
+import io.cinnabar.verification.simulation.fault.MembershipOperator;
 import io.cinnabar.verification.simulation.fault.PersistentFaults;
 import io.cinnabar.verification.simulation.fault.RollingUpgrade;
 import java.util.List;
@@ -35,6 +36,9 @@ public final class Simulation {
 
     /** One seed in this many has readers, unless it has an upgrade. */
     private static final int READERS_SEED_PERIOD = 5;
+
+    /** In one seed of this many the membership changes, unless it has an upgrade. */
+    private static final int MEMBERSHIP_SEED_PERIOD = 7;
 
     private static final int MAX_READER_COUNT = 9;
 
@@ -79,7 +83,8 @@ public final class Simulation {
                     cluster,
                     hasUpgrade,
                     seed % TIMED_IDS_SEED_PERIOD == 0,
-                    !hasUpgrade && seed % READERS_SEED_PERIOD == 2);
+                    !hasUpgrade && seed % READERS_SEED_PERIOD == 2,
+                    !hasUpgrade && seed % MEMBERSHIP_SEED_PERIOD == 5);
         } catch (Violation e) {
             violation = e;
         } catch (RuntimeException e) {
@@ -90,7 +95,11 @@ public final class Simulation {
     }
 
     private static void runCluster(
-            SimulatedCluster cluster, boolean hasUpgrade, boolean hasTimedIds, boolean hasReaders) {
+            SimulatedCluster cluster,
+            boolean hasUpgrade,
+            boolean hasTimedIds,
+            boolean hasReaders,
+            boolean hasMembershipChanges) {
         SimulationContext context = cluster.getContext();
         if (context.drawChance(0.5)) {
             cluster.getNetwork().setBulkBytesPerSecond(context.drawLogUniform(50_000, 2_000_000));
@@ -124,7 +133,8 @@ public final class Simulation {
         if (readers != null) {
             readers.startFaults();
         }
-        long maxSeconds = context.drawChance(0.03) ? 60 : 8;
+        MembershipOperator operator = hasMembershipChanges ? new MembershipOperator(cluster, faults) : null;
+        long maxSeconds = context.drawChance(0.03) ? 60 : hasMembershipChanges ? 20 : 8;
         context.events().runFor(context.drawLogUniform(2 * EventQueue.SECOND, maxSeconds * EventQueue.SECOND));
         faults.stop();
         scanClient.stop();
@@ -136,6 +146,9 @@ public final class Simulation {
             clients.forEach(SimulatedClient::stop); // Recovery must not depend on traffic.
         }
         cluster.getNetwork().setBulkBytesPerSecond(FAULTLESS_BULK_BYTES_PER_SECOND);
+        if (operator != null) {
+            operator.finishChange();
+        }
         if (context.drawChance(0.4)) {
             ProgressChecker.checkProgress(cluster, faults.cutOffMinority());
             cluster.getNetwork().heal();

@@ -1,6 +1,7 @@
 package io.cinnabar.verification.faults.injection;
 
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.localcluster.Directories;
 import io.cinnabar.localcluster.LimitedDisk;
 import io.cinnabar.localcluster.LocalCluster;
@@ -15,7 +16,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A local cluster behind a {@link PeerNetwork}, with the faults that a schedule or a test injects. Confined to one thread. */
@@ -28,6 +31,7 @@ public final class FaultCluster implements AutoCloseable {
     private final PeerNetwork network;
     private final ClientSettings clientSettings;
     private final ClusterMonitor monitor;
+    private final Set<Integer> leavingIds = new HashSet<>();
     private final Findings findings;
     private final Consumer<String> eventLog;
 
@@ -38,7 +42,8 @@ public final class FaultCluster implements AutoCloseable {
         processes = LocalCluster.format(options.withPeerProxies(true));
         network = processes.getPeerNetwork().orElseThrow();
         clientSettings = processes.placeClient(ClientSettings.load(processes.getClientPropertiesFile()));
-        monitor = new ClusterMonitor(clientSettings, options.replicaCount(), findings);
+        monitor = new ClusterMonitor(
+                clientSettings, ReplicaSet.createRange(options.replicaCount()).toList(), findings);
     }
 
     public LocalCluster getProcesses() {
@@ -70,7 +75,7 @@ public final class FaultCluster implements AutoCloseable {
             if (!processes.getReplica(replicaId).isRunning()) {
                 eventLog.accept("start " + replicaId + " " + String.join(" ", extraArguments));
                 List<String> arguments = new ArrayList<>(List.of(extraArguments));
-                arguments.addAll(List.of("--workers", Integer.toString(replicaId)));
+                arguments.addAll(List.of("--workers", formatWorkerCount(replicaId)));
                 processes.getReplica(replicaId).start(arguments.toArray(String[]::new));
             }
         }
@@ -86,7 +91,7 @@ public final class FaultCluster implements AutoCloseable {
     public void startStandbys(List<Integer> replicaIds) {
         eventLog.accept("start standbys " + replicaIds);
         replicaIds.forEach(
-                replicaId -> processes.getReplica(replicaId).startStandby("--workers", Integer.toString(replicaId)));
+                replicaId -> processes.getReplica(replicaId).startStandby("--workers", formatWorkerCount(replicaId)));
     }
 
     /** Kills the processes of {@code replicaIds}, so that their standbys take over. */
@@ -169,9 +174,15 @@ public final class FaultCluster implements AutoCloseable {
         eventLog.accept("heal");
         network.healAll();
         releaseDiskSpace();
-        processes.getReplicas().forEach(ReplicaProcess::resume);
+        monitor.listReplicaIds()
+                .forEach(replicaId -> processes.getReplica(replicaId).resume());
         startReplicas(monitor.listReplicaIds());
         monitor.waitUntilAllServeAndVote();
+    }
+
+    /** Allows the replicas to exit because they are removed. */
+    public void expectExits(List<Integer> replicaIds) {
+        leavingIds.addAll(replicaIds);
     }
 
     /** Reports every replica that has exited by itself. */
@@ -187,11 +198,17 @@ public final class FaultCluster implements AutoCloseable {
 
     private void checkExitStatus(int replicaId) {
         ReplicaProcess replica = processes.getReplica(replicaId);
-        replica.getUnexpectedExitStatus()
-                .ifPresent(exitStatus -> findings.reportViolation(
+        replica.getUnexpectedExitStatus().stream()
+                .filter(_ -> !leavingIds.contains(replicaId)
+                        || !replica.readLogTail().contains("replicaId=" + replicaId + " was removed"))
+                .forEach(exitStatus -> findings.reportViolation(
                         Promise.NO_CRASH,
                         "replica %d exited with status=%d:%n%s"
                                 .formatted(replicaId, exitStatus, replica.readLogTail())));
+    }
+
+    private static String formatWorkerCount(int replicaId) {
+        return Integer.toString((replicaId - 1) % 7 + 1);
     }
 
     private Path getCopyDirectory(int replicaId) {

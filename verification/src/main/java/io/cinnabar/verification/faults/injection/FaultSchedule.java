@@ -71,7 +71,7 @@ public final class FaultSchedule {
     private final RejoinFaults rejoinFaults;
     private final DiskSpaceFaults diskSpaceFaults;
     private final AdoptionFaults adoptionFaults;
-    private final int maxMinoritySize;
+    private int maxMinoritySize;
     private final List<Fault> remainingFaults = new ArrayList<>();
 
     public FaultSchedule(
@@ -85,7 +85,6 @@ public final class FaultSchedule {
         rejoinFaults = new RejoinFaults(cluster, load, findings, random);
         diskSpaceFaults = new DiskSpaceFaults(cluster, load, random);
         adoptionFaults = new AdoptionFaults(cluster, load, findings, random);
-        maxMinoritySize = monitor.listReplicaIds().size() / 2;
     }
 
     /** Injects the next fault, and returns once the cluster has recovered from it. */
@@ -100,6 +99,7 @@ public final class FaultSchedule {
             }
             Collections.shuffle(remainingFaults, random);
         }
+        maxMinoritySize = monitor.listReplicaIds().size() / 2;
         Fault fault = remainingFaults.removeLast();
         int leaderId = monitor.waitForLeader().replicaId();
         eventLog.accept("fault " + fault + ", leader " + leaderId);

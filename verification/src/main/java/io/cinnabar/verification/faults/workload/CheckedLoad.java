@@ -34,7 +34,7 @@ public final class CheckedLoad implements AutoCloseable {
         SplittableRandom random = new SplittableRandom(seed);
         int clientCount = Math.ceilDiv(requestsPerSecond, MAX_REQUESTS_PER_SECOND_PER_CLIENT);
         for (int index = 0; index < clientCount; index++) {
-            sessions.add(new Session(settings, monitor.listReplicaIds().size(), random.split(), findings));
+            sessions.add(new Session(settings, monitor::listReplicaIds, random.split(), findings));
         }
         try {
             sessions.forEach(session -> drivers.add(new LoadDriver(session, requestsPerSecond / clientCount)));

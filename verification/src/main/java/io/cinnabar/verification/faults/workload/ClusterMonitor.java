@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Polls the status of every replica and requests digests, in the background, for a {@link StatusChecker}. Thread-safe. */
 public final class ClusterMonitor implements AutoCloseable {
@@ -21,11 +20,11 @@ public final class ClusterMonitor implements AutoCloseable {
 
     private final CinnabarClient client;
     private final StatusChecker checker;
-    private final int replicaCount;
+    private volatile List<Integer> replicaIds;
     private volatile boolean isClosed;
 
-    public ClusterMonitor(ClientSettings settings, int replicaCount, Findings findings) {
-        this.replicaCount = replicaCount;
+    public ClusterMonitor(ClientSettings settings, List<Integer> replicaIds, Findings findings) {
+        this.replicaIds = List.copyOf(replicaIds);
         client = CinnabarClient.connect(
                 settings.toBuilder().requestTimeout(Duration.ofSeconds(1)).build());
         checker = new StatusChecker(findings);
@@ -62,7 +61,7 @@ public final class ClusterMonitor implements AutoCloseable {
         long commitIndex = waitForLeader().commitIndex();
         Polling.waitUntil(
                 "all replicas have a digest above index " + commitIndex,
-                () -> checker.hasCommonDigest(commitIndex, replicaCount));
+                () -> checker.hasCommonDigest(commitIndex, replicaIds.size()));
     }
 
     /** Completes with the status, or empty if the request failed. */
@@ -76,7 +75,12 @@ public final class ClusterMonitor implements AutoCloseable {
     }
 
     public List<Integer> listReplicaIds() {
-        return IntStream.rangeClosed(1, replicaCount).boxed().toList();
+        return replicaIds;
+    }
+
+    /** Follows a change of membership. */
+    public void setReplicaIds(List<Integer> newIds) {
+        replicaIds = List.copyOf(newIds);
     }
 
     @Override
@@ -89,7 +93,9 @@ public final class ClusterMonitor implements AutoCloseable {
         for (int pollCount = 0; !isClosed; pollCount++) {
             listReplicaIds().forEach(replicaId -> sendRequest(replicaId, AdminRequest.GET_STATUS));
             if (pollCount % POLLS_PER_DIGEST == 0) {
-                sendRequest(1 + pollCount / POLLS_PER_DIGEST % replicaCount, AdminRequest.COMPUTE_DIGEST);
+                List<Integer> polledIds = replicaIds;
+                sendRequest(
+                        polledIds.get(pollCount / POLLS_PER_DIGEST % polledIds.size()), AdminRequest.COMPUTE_DIGEST);
             }
             Polling.sleepMillis(POLL_INTERVAL_MILLIS);
         }

@@ -112,7 +112,7 @@ final class ContendedCoach {
 
     private void sendRead(Query<?> query) {
         // 0 stands for any replica. The limit is per replica, so that a silent one delays no read of the others.
-        int replicaId = random.nextInt(session.replicaCount + 1) == 0 ? 0 : session.drawMemberId(random);
+        int replicaId = random.nextInt(session.replicaIds.get().size() + 1) == 0 ? 0 : session.drawMemberId(random);
         if (replicasWithOpenRead.get(replicaId)) {
             return;
         }

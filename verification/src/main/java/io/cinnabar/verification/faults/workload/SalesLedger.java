@@ -58,11 +58,12 @@ final class SalesLedger {
             session.findings.incrementCounter("sales_" + outcome.name().toLowerCase(Locale.ROOT));
             sales.add(new Sale(id, seat, legIndex, Arrays.hashCode(buy.details()), outcome));
         };
-        int replicaId = session.random.nextInt(2 * session.replicaCount) + 1;
+        List<Integer> replicaIds = session.replicaIds.get();
+        int index = session.random.nextInt(2 * replicaIds.size());
         long invocationNanos = System.nanoTime();
         session.handleOutcome(
-                replicaId <= session.replicaCount
-                        ? session.client.submitTo(replicaId, buy)
+                index < replicaIds.size()
+                        ? session.client.submitTo(replicaIds.get(index), buy)
                         : session.client.submit(buy),
                 result -> {
                     session.recordAcknowledgement(invocationNanos);

@@ -24,6 +24,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One client, whose completions run on the thread that owns the session. */
@@ -39,7 +40,7 @@ final class Session implements AutoCloseable {
     final CinnabarClient client;
     final Findings findings;
     final SplittableRandom random;
-    final int replicaCount;
+    final Supplier<List<Integer>> replicaIds;
 
     /** The member ids of the readers at the start of the session. */
     final List<Integer> readerIds;
@@ -53,10 +54,10 @@ final class Session implements AutoCloseable {
     private int inFlightCount;
     private int departureCount;
 
-    Session(ClientSettings settings, int replicaCount, SplittableRandom random, Findings findings) {
+    Session(ClientSettings settings, Supplier<List<Integer>> replicaIds, SplittableRandom random, Findings findings) {
         this.client = CinnabarClient.connect(
                 settings.toBuilder().requestTimeout(REQUEST_TIMEOUT).build());
-        this.replicaCount = replicaCount;
+        this.replicaIds = replicaIds;
         this.readerIds = Polling.waitForResult("a replica lists the readers", client::getReaders).readers().stream()
                 .map(ReaderList.Reader::id)
                 .toList();
@@ -71,8 +72,9 @@ final class Session implements AutoCloseable {
 
     /** Returns a voter's or a reader's id. */
     int drawMemberId(SplittableRandom source) {
-        int index = source.nextInt(replicaCount + readerIds.size());
-        return index < replicaCount ? index + 1 : readerIds.get(index - replicaCount);
+        List<Integer> voterIds = replicaIds.get();
+        int index = source.nextInt(voterIds.size() + readerIds.size());
+        return index < voterIds.size() ? voterIds.get(index) : readerIds.get(index - voterIds.size());
     }
 
     /** Loads a new departure. Coach {@code i} has class {@code i}. */

@@ -87,6 +87,11 @@ public final class ReaderSimulation {
         readers.forEach(reader -> {
             reader.getDisk().cancelFaults();
             reader.getDisk().setCapacityBytes(Long.MAX_VALUE);
+            if (reader.knowsNoVoter()) {
+                // As the manual says, it needs the new settings.
+                reader.kill();
+                reader.start();
+            }
         });
     }
 

@@ -144,7 +144,7 @@ public final class SimulatedConsumer {
             case MORE -> read.cursor().isBefore(result.block().getEnd());
             case CURRENT -> result.block().getEnd().index() >= startIndex;
             case EXPIRED ->
-                hasExecutedWrongly() || cluster.getMachines().stream().anyMatch(SimulatedMachine::hasDroppedEvents);
+                hasExecutedWrongly() || cluster.listAllMachines().stream().anyMatch(SimulatedMachine::hasDroppedEvents);
             case UNAVAILABLE -> true;
             case OTHER_HISTORY, MISSING -> false;
         };
@@ -173,6 +173,6 @@ public final class SimulatedConsumer {
 
     /** Such a replica emits wrong events, as it gives wrong replies, until the next digest. */
     private boolean hasExecutedWrongly() {
-        return cluster.getMachines().stream().anyMatch(SimulatedMachine::hasExecutedWrongly);
+        return cluster.listAllMachines().stream().anyMatch(SimulatedMachine::hasExecutedWrongly);
     }
 }

@@ -16,17 +16,15 @@ final class DurabilityChecker {
             return;
         }
         gaps.checkPrefixHoldersBesideGaps();
-        int quorumSize = machines.size() / 2 + 1;
         // A replica with a data fault may have lost an entry that it had synced.
-        long holderCount = machines.stream()
-                .filter(machine -> machine.getChecker().hasHadDataFault()
-                        || SyncedLog.read(machine).holdsEntry(entry.index(), entry.term()))
-                .limit(quorumSize)
-                .count();
-        if (holderCount < quorumSize) {
+        List<SimulatedMachine> lacking = machines.stream()
+                .filter(machine -> !machine.getChecker().hasHadDataFault()
+                        && !SyncedLog.read(machine).holdsEntry(entry.index(), entry.term()))
+                .toList();
+        if (SimulatedCluster.canElectLeader(lacking)) {
             throw Invariant.COMMITTED_IS_DURABLE.createViolation(
-                    "index=%d is executed, but synced on only %d of %d replicas",
-                    entry.index(), holderCount, machines.size());
+                    "index=%d is executed, but replicaIds=%s are a quorum, and none has synced it",
+                    entry.index(), lacking.stream().map(SimulatedMachine::getId).toList());
         }
     }
 }

@@ -13,17 +13,16 @@ public final class GapChecker {
     private final List<SimulatedMachine> machines;
 
     /** By replica id; 0 without a gap. An entry stays when its process ends. */
-    private final long[] gapIndexes;
+    private final long[] gapIndexes = new long[SimulatedCluster.MAX_ENDPOINT_COUNT + 1];
 
     private SkipPoint highestSkipPoint = SkipPoint.NONE;
     private Predicate<SimulatedMachine> dataLossFilter =
             machine -> machine.getChecker().hasHadDataFault();
     private Consumer<SimulatedMachine> skipListener = _ -> {};
 
-    GapChecker(SimulationContext context, List<SimulatedMachine> machines, int replicaCount) {
+    GapChecker(SimulationContext context, List<SimulatedMachine> machines) {
         this.context = context;
         this.machines = machines;
-        gapIndexes = new long[replicaCount + 1];
     }
 
     /** Sets which replicas have lost data and not recovered. By default, every one that ever had a data fault. */
@@ -46,14 +45,13 @@ public final class GapChecker {
 
     /** Checks that every majority of intact replicas has one without a gap that holds the highest skip point. */
     public void checkPrefixHolders() {
-        List<Integer> lackingIds = machines.stream()
+        List<SimulatedMachine> lacking = machines.stream()
                 .filter(machine -> !dataLossFilter.test(machine) && !holdsPrefix(SyncedLog.read(machine)))
-                .map(SimulatedMachine::getId)
                 .toList();
-        if (lackingIds.size() > machines.size() / 2) {
+        if (SimulatedCluster.canElectLeader(lacking)) {
             throw Invariant.SKIPPED_PREFIX_IS_STORED.createViolation(
                     "replicaIds=%s are an intact majority, and none holds all entries through %s",
-                    lackingIds, highestSkipPoint);
+                    lacking.stream().map(SimulatedMachine::getId).toList(), highestSkipPoint);
         }
     }
 

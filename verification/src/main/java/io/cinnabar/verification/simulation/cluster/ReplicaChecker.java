@@ -24,6 +24,11 @@ public final class ReplicaChecker implements ReplicaObserver {
     private long matchingDigestIndex;
     private boolean wasCorrupted;
     private boolean wasDuplicated;
+
+    /** An added replica is stale, and may find what an interrupted first start left, until the process that is promoted ends. */
+    private boolean isDiskNew;
+
+    private boolean wasPromoted;
     private boolean mayBeDiverged;
     private long corruptionIndex;
     private long checkpointIndex;
@@ -164,6 +169,14 @@ public final class ReplicaChecker implements ReplicaObserver {
         mayBeDiverged = false;
     }
 
+    void expectEmptyDisk() {
+        isDiskNew = true;
+    }
+
+    void onPromoted() {
+        wasPromoted = true;
+    }
+
     void onDuplicated() {
         wasDuplicated = true;
     }
@@ -210,6 +223,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     }
 
     void onProcessEnded() {
+        isDiskNew &= !wasPromoted;
         matchingDigestIndex = 0;
         remainingServingStatusCount = 0;
         countedRecoveryMillis = -1;
@@ -222,7 +236,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     }
 
     private void checkDamageIsExplained() {
-        if (!hasHadDataFault()) {
+        if (!hasHadDataFault() && !isDiskNew) {
             throw Invariant.NO_UNEXPLAINED_DAMAGE.createViolation(
                     "replicaId=%d distrusts data that no fault has changed", replicaId);
         }

@@ -22,14 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The formatted machines of one cluster and their network. No replica runs until it is started. */
 public final class SimulatedCluster implements AutoCloseable {
+    static final int MAX_ENDPOINT_COUNT = 20;
+
     private final SimulationContext context;
     private final List<SimulatedMachine> machines = new ArrayList<>();
 
-    /** The machines, and then the duplicate if there is one. */
+    /** By endpoint id minus 1: every machine that was ever added, and then the duplicate if there is one. */
     private final List<SimulatedMachine> endpoints = new ArrayList<>();
 
     private final SimulatedNetwork network;
     private final GapChecker gaps;
+    private final int formattedCount;
+    private final VersionRange release;
+    private int toleratedFaultCount;
     private final UUID clusterId;
     private final List<SimulatedReader> readers = new ArrayList<>();
     private @Nullable ReaderNetwork readerNetwork;
@@ -41,15 +46,55 @@ public final class SimulatedCluster implements AutoCloseable {
     public SimulatedCluster(
             SimulationContext context, int replicaCount, Supplier<MachineProfile> profiles, VersionRange release) {
         this.context = context;
-        network = new SimulatedNetwork(context, endpoints, replicaCount + 1);
-        gaps = new GapChecker(context, machines, replicaCount);
+        this.release = release;
+        formattedCount = replicaCount;
+        toleratedFaultCount = replicaCount / 2;
+        network = new SimulatedNetwork(context, endpoints, MAX_ENDPOINT_COUNT);
+        gaps = new GapChecker(context, machines);
         context.oracle().setCommitListener(entry -> DurabilityChecker.checkEntry(machines, gaps, entry));
         clusterId = new UUID(context.random().nextLong(), context.random().nextLong());
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
-            DirectoryIdentity identity = new DirectoryIdentity(clusterId, replicaId, replicaCount);
-            machines.add(new SimulatedMachine(context, network, gaps, identity, replicaId, profiles.get(), release));
+            addMachine(profiles.get());
         }
-        endpoints.addAll(machines);
+    }
+
+    public boolean canAddMachines(int count) {
+        return endpoints.size() + count <= MAX_ENDPOINT_COUNT;
+    }
+
+    /** Adds a machine with the next id. Unless it is one of the formatted cluster, its disk is empty. */
+    public SimulatedMachine addMachine(MachineProfile profile) {
+        int replicaId = endpoints.size() + 1;
+        DirectoryIdentity identity = new DirectoryIdentity(clusterId, replicaId, formattedCount);
+        SimulatedMachine machine = new SimulatedMachine(context, network, gaps, identity, replicaId, profile, release);
+        if (readerNetwork != null) {
+            machine.enableReaders(readerNetwork, () -> getVoterAddresses(machine));
+        }
+        machines.add(machine);
+        endpoints.add(machine);
+        return machine;
+    }
+
+    /** Stops a machine that is no member for ever. */
+    public void retireMachine(SimulatedMachine machine) {
+        machine.retire();
+        machines.remove(machine);
+    }
+
+    /** Returns whether some of {@code group} are a quorum of the newest membership among them. */
+    static boolean canElectLeader(List<SimulatedMachine> group) {
+        return group.stream()
+                .map(SimulatedMachine::getMembership)
+                .anyMatch(newest -> newest.isQuorum(id -> group.stream()
+                        .anyMatch(machine -> machine.getId() == id
+                                && !machine.getMembership().isNewerThan(newest))));
+    }
+
+    /** Includes the retired machines, and not the duplicate. */
+    public List<SimulatedMachine> listAllMachines() {
+        return endpoints.stream()
+                .filter(machine -> machine.getId() == machine.getEndpointId())
+                .toList();
     }
 
     /**
@@ -57,8 +102,7 @@ public final class SimulatedCluster implements AutoCloseable {
      * against the oracle, but it is not among {@link #getMachines}.
      */
     public SimulatedMachine addDuplicate(SimulatedMachine original) {
-        SimulatedMachine duplicate =
-                original.createDuplicate(new GapChecker(context, List.of(), machines.size()), machines.size() + 1);
+        SimulatedMachine duplicate = original.createDuplicate(new GapChecker(context, List.of()), machines.size() + 1);
         endpoints.add(duplicate);
         return duplicate;
     }
@@ -79,7 +123,7 @@ public final class SimulatedCluster implements AutoCloseable {
     public void enableReaders() {
         ReaderNetwork links = new ReaderNetwork(context);
         readerNetwork = links;
-        machines.forEach(machine -> machine.enableReaders(links, this::getVoterAddresses));
+        machines.forEach(machine -> machine.enableReaders(links, () -> getVoterAddresses(machine)));
     }
 
     /** Adds a reader with an empty disk, in the site of a random voter. */
@@ -94,9 +138,12 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     Map<Integer, ReplicaAddress> getVoterAddresses() {
-        return machines.stream()
-                .collect(Collectors.toMap(
-                        SimulatedMachine::getId, machine -> ReaderNetwork.getAddress(machine.getId())));
+        return getVoterAddresses(machines.getFirst());
+    }
+
+    private static Map<Integer, ReplicaAddress> getVoterAddresses(SimulatedMachine observer) {
+        return observer.getMembership().getMembers().toList().stream()
+                .collect(Collectors.toMap(id -> id, ReaderNetwork::getAddress));
     }
 
     public SimulationContext getContext() {
@@ -119,9 +166,13 @@ public final class SimulatedCluster implements AutoCloseable {
         return machines.stream().filter(filter).toList();
     }
 
-    /** Returns the size of the largest minority. */
+    /** Returns the size of the largest minority, of every set of voters that a machine may still have. */
     public int getToleratedFaultCount() {
-        return machines.size() / 2;
+        return toleratedFaultCount;
+    }
+
+    public void setToleratedFaultCount(int count) {
+        toleratedFaultCount = count;
     }
 
     /** Returns the running replica that considers itself the leader of the highest term. */

@@ -3,6 +3,7 @@ package io.cinnabar.verification.simulation.cluster;
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.storage.file.DiskFullException;
@@ -31,21 +32,26 @@ final class SimulatedFence {
             long processId,
             LongSupplier wallClock) {
         ClusterConfiguration cluster = new ClusterConfiguration(
-                identity.clusterId(),
-                IntStream.rangeClosed(1, identity.replicaCount())
-                        .mapToObj(replicaId -> new ReplicaAddress("replica-" + replicaId, 1))
-                        .toList());
+                        identity.clusterId(),
+                        IntStream.rangeClosed(1, identity.replicaCount())
+                                .mapToObj(SimulatedFence::createAddress)
+                                .toList())
+                .withAddress(identity.replicaId(), createAddress(identity.replicaId()));
         table = new MemberTable(
                 cluster,
                 identity.replicaId(),
-                0,
+                identity.replicaId() > identity.replicaCount() ? 1 : 0,
                 directory.getMembers(),
                 directory::writeMembers,
                 background,
                 processId,
                 wallClock,
                 directory.getClusterVersion());
-        acceptedHellos = new PeerHello[identity.replicaCount() + 1];
+        acceptedHellos = new PeerHello[SimulatedCluster.MAX_ENDPOINT_COUNT + 1];
+    }
+
+    private static ReplicaAddress createAddress(int replicaId) {
+        return new ReplicaAddress("replica-" + replicaId, 1);
     }
 
     void start(Runnable supersessionListener) {
@@ -54,6 +60,14 @@ final class SimulatedFence {
 
     void claimReplicaId(ClaimKind kind) {
         table.claimReplicaId(kind);
+    }
+
+    void storeClaims() {
+        table.storeIfNotDurable();
+    }
+
+    void removeReplicas(ReplicaSet replicaIds) {
+        table.removeReplicas(replicaIds);
     }
 
     boolean isReplaced() {

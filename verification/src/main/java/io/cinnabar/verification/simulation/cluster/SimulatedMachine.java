@@ -1,5 +1,7 @@
 package io.cinnabar.verification.simulation.cluster;
 
+import io.cinnabar.cluster.CurrentMembership;
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.cluster.ReaderTransport;
 import io.cinnabar.cluster.ReplicaAddress;
@@ -25,6 +27,7 @@ import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.file.UnreadableFileException;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
+import io.cinnabar.transport.RemovedReplicaException;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.Invariant;
 import io.cinnabar.verification.simulation.check.TrackedCommand;
@@ -44,7 +47,12 @@ public final class SimulatedMachine {
     private static final long START_WALL_MILLIS = 1_800_000_000_000L;
 
     private record RunningReplica(
-            Replica replica, ChangeFeed feed, SimulatedThreads threads, PeerListener listener, SimulatedFence fence) {}
+            Replica replica,
+            ChangeFeed feed,
+            SimulatedThreads threads,
+            PeerListener listener,
+            SimulatedFence fence,
+            CurrentMembership membership) {}
 
     private final SimulationContext context;
     private final SimulatedNetwork network;
@@ -53,6 +61,9 @@ public final class SimulatedMachine {
     private final int endpointId;
     private final MemoryFileSystem disk;
     private final ReplicaChecker checker;
+    private Consumer<Membership> membershipListener = _ -> {};
+    private Membership membership;
+    private boolean isRetired;
     private MachineProfile profile;
     private VersionRange release;
     private @Nullable RunningReplica process;
@@ -87,7 +98,28 @@ public final class SimulatedMachine {
         disk = new MemoryFileSystem(
                 "replica-" + identity.replicaId(), context.random().nextLong());
         checker = new ReplicaChecker(context, identity.replicaId(), disk, this::handleRepair, this::hasGap);
-        ReplicaStorage.format(disk, identity, release);
+        membership = Membership.createInitial(identity.replicaCount());
+        if (identity.replicaId() <= identity.replicaCount()) {
+            ReplicaStorage.format(disk, identity, release);
+        } else {
+            checker.expectEmptyDisk();
+        }
+    }
+
+    /** Returns the membership of the current or the last process. */
+    public Membership getMembership() {
+        return membership;
+    }
+
+    /** Sets what receives each membership that a process has, in the step in which it adopts it. */
+    public void setMembershipListener(Consumer<Membership> listener) {
+        membershipListener = listener;
+    }
+
+    void retire() {
+        context.trace("replica %d: retire", getId());
+        kill();
+        isRetired = true;
     }
 
     public int getId() {
@@ -197,7 +229,7 @@ public final class SimulatedMachine {
 
     /** Starts a process unless one is running. It may end at once, if a disk fault is scheduled. */
     public void start() {
-        if (process == null) {
+        if (process == null && !isRetired) {
             context.trace("replica %d: start", getId());
             startCount++;
             runTask(this::openReplica);
@@ -356,7 +388,8 @@ public final class SimulatedMachine {
             feed.register(registry);
             registerReaderService(environment, storage, registry);
         });
-        process = new RunningReplica(replica, feed, threads, replica.getPeerListener(), fence);
+        process =
+                new RunningReplica(replica, feed, threads, replica.getPeerListener(), fence, environment.membership());
         fence.start(process.listener()::onSuperseded);
         gaps.observeStart(this, replica.getGapIndex());
         scheduleTick(process, profile.tickNanos());
@@ -416,13 +449,25 @@ public final class SimulatedMachine {
         } else if (process != null) {
             gaps.observeStep(
                     this, process.replica().getGapIndex(), process.replica().getSkipPoint());
+            observeMembership(process.membership().get());
+        }
+    }
+
+    private void observeMembership(Membership current) {
+        if (!current.equals(membership)) {
+            membership = current;
+            if (current.getVoters().contains(getId())) {
+                checker.onPromoted();
+            }
+            membershipListener.accept(current);
         }
     }
 
     private void handleFailure(RuntimeException failure) {
-        if (failure instanceof IllegalStateException
-                && process != null
-                && process.fence().isReplaced()) {
+        if (failure instanceof RemovedReplicaException
+                || (failure instanceof IllegalStateException
+                        && process != null
+                        && process.fence().isReplaced())) {
             context.trace("replica %d: %s", getId(), failure);
             exit();
             return;

@@ -3,6 +3,7 @@ package io.cinnabar.verification.simulation.cluster;
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.cluster.Site;
 import io.cinnabar.cluster.SiteLayout;
 import io.cinnabar.protocol.Bytes;
@@ -81,8 +82,8 @@ public final class SimulatedNetwork {
     public void setSites(SiteLayout layout, ToLongFunction<String> distanceNanos) {
         context.trace("network: %s", layout);
         sites = layout;
-        for (int fromId = 1; fromId <= layout.names().size(); fromId++) {
-            for (int toId = 1; toId <= layout.names().size(); toId++) {
+        for (int fromId = 1; fromId < links.length; fromId++) {
+            for (int toId = 1; toId < links.length; toId++) {
                 String from = getSite(fromId).name();
                 String to = getSite(toId).name();
                 links[fromId][toId].distanceNanos =
@@ -96,7 +97,8 @@ public final class SimulatedNetwork {
     }
 
     public Site getSite(int replicaId) {
-        return sites.getSite(replicaId);
+        // An added replica has the site of a formatted one.
+        return hasSites() ? sites.getSite((replicaId - 1) % sites.names().size() + 1) : Site.NONE;
     }
 
     /** Returns the bytes of control messages and payloads on one direction of a link. */
@@ -196,6 +198,16 @@ public final class SimulatedNetwork {
             @Override
             public void claimReplicaId(ClaimKind kind) {
                 fence.claimReplicaId(kind);
+            }
+
+            @Override
+            public void storeClaims() {
+                fence.storeClaims();
+            }
+
+            @Override
+            public void removeReplicas(ReplicaSet replicaIds) {
+                fence.removeReplicas(replicaIds);
             }
 
             @Override

@@ -194,6 +194,14 @@ public final class SimulatedReader {
         scheduleTick(process);
     }
 
+    /** Returns whether it runs, and every voter whose address it knows has been removed. */
+    public boolean knowsNoVoter() {
+        RunningReader running = process;
+        return running != null
+                && cluster.getMachines().stream()
+                        .noneMatch(machine -> running.replica().getVoters().containsKey(machine.getId()));
+    }
+
     private void scheduleTick(RunningReader target) {
         target.threads().schedule(ExecutorKind.CORE, profile.tickNanos(), () -> {
             target.replica().tick();

@@ -57,6 +57,10 @@ final class DataFaults {
         return victimsById.values().stream().anyMatch(victim -> victim.isRollbackHidden);
     }
 
+    void forgetMachine(SimulatedMachine machine) {
+        victimsById.remove(machine.getId());
+    }
+
     void releaseRecoveredVictims() {
         for (SimulatedMachine machine : cluster.listMachines(this::isVictim)) {
             Victim victim = getVictim(machine);

@@ -8,7 +8,8 @@ interface DataLossFault extends Fault {
 
     @Override
     default void inject(FaultContext faults, SimulatedMachine target) {
-        if (faults.getDataFaults().canAffect(target)) {
+        if (faults.getDataFaults().canAffect(target)
+                && faults.getCluster().getMachines().contains(target)) {
             destroyData(faults, target);
             if (!target.isRunning()) {
                 faults.scheduleStart(target);

@@ -45,10 +45,7 @@ public final class FaultInjector {
             kinds.add(context.drawElement(List.of(FaultKind.values())));
         }
         context.trace("faults=%s", kinds);
-        for (SimulatedMachine machine : cluster.getMachines()) {
-            machine.setExitListener(() -> handleExit(machine));
-            machine.setRepairListener(() -> interruptRepair(machine));
-        }
+        cluster.getMachines().forEach(this::watchMachine);
         if (random.nextBoolean()) {
             cluster.getGaps().setSkipListener(this::handleSkip);
             cluster.getMachines().forEach(dataFaults::copyDisk);
@@ -107,6 +104,11 @@ public final class FaultInjector {
                 scheduleFault();
             }
         });
+    }
+
+    void watchMachine(SimulatedMachine machine) {
+        machine.setExitListener(() -> handleExit(machine));
+        machine.setRepairListener(() -> interruptRepair(machine));
     }
 
     FaultContext getFaults() {

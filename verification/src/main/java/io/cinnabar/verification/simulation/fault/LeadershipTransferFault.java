@@ -13,7 +13,8 @@ final class LeadershipTransferFault implements ProcessFault {
         SimulatedCluster cluster = faults.getCluster();
         SimulationContext context = faults.getSimulation();
         faults.incrementCounter(Counter.LEADERSHIP_TRANSFERS);
-        int successorId = context.random().nextInt(cluster.getMachines().size() + 1);
+        int successorId =
+                context.random().nextInt(cluster.getMachines().getLast().getId() + 1);
         target.administer(new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, successorId));
     }
 }

@@ -1,0 +1,10 @@
+package io.cinnabar.transport;
+
+/** Stops a replica that is no member any more, once its directory records that. */
+public final class RemovedReplicaException extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    RemovedReplicaException(String message) {
+        super(message);
+    }
+}
