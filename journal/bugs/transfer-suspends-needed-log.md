@@ -23,5 +23,8 @@ the seed, in `SimulationTests`, passes with this fix alone.
 repeatedly, and the first sale took up to 69 s instead of 36 s. A log within the leader's tail now resumes only if it lacks at most 2 MiB. That counts the padding of sectors, so 1 MiB excluded 3,000 small entries. This has no unit test, since the
 test network has no shared connection.
 
-**Open.** Above that limit, sales wait for the transfer as before: 38 s with 2.8 MB missed, against 5 s with the default route. Below it, one transfer still failed at 200 kB/s.
-`TransferProgressTests.longLogWithinTheLeaderTailResumesWhenCommitsStall` is expected to fail.
+Above that limit, sales waited for the transfer as before: 38 s with 2.8 MB missed, against 5 s with the default route. A longer tail is now pulled on the bulk streams until
+2 MiB are left, if it is no larger than the missing state (`longLeaderTailThatIsSmallerThanTheStateIsPulledWhenCommitsStall`). That was not timed with real processes.
+
+**Open.** With a tail that is also larger than the missing state, sales wait for the transfer, which on one link ends sooner than a pull would.
+`TransferProgressTests.longLogWithinTheLeaderTailResumesWhenCommitsStall` is expected to fail. Below 2 MiB, one transfer still failed at 200 kB/s.

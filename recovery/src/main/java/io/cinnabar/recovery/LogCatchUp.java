@@ -18,12 +18,19 @@ final class LogCatchUp {
     /** Even an idle cluster commits several entries in this time. */
     private static final long SAMPLE_INTERVAL_NANOS = 1_000_000_000;
 
+    /** The leader sends its tail on the connection of the heartbeats and lease offers, which more would delay on a slow link. */
+    private static final long MAX_RESUMED_TAIL_BYTES = 2 << 20;
+
     private final RecoveryContext context;
     private final SourceSet sources;
     private final List<RecoveryEffect> effects;
     private final LogPuller puller;
     private Mode mode = Mode.FOLLOWING;
     private long lastOutOfReachNanos;
+
+    /** Whether the present pull shares its links with a transfer, and no entries commit meanwhile. */
+    private boolean isPullingBesideTransfer;
+
     private long maxBytesAfterGap = Long.MAX_VALUE;
     private long sampleNanos;
     private long sampledCommitIndex = Long.MAX_VALUE;
@@ -138,7 +145,23 @@ final class LogCatchUp {
         setMode(Mode.PULLING);
     }
 
+    /** Returns whether the leader can supply all missed entries without delaying its heartbeats. */
+    boolean isShortTail(LogView log) {
+        return log.hasLeader() && !log.isBehindLeaderTail() && estimateMissedBytes(log) <= MAX_RESUMED_TAIL_BYTES;
+    }
+
+    /** Continues a suspended log. It is pulled on the bulk streams until only a {@linkplain #isShortTail short tail} is left. */
+    void resumeBesideTransfer(LogView log) {
+        if (log.hasLeader() && !isShortTail(log)) {
+            startPulling();
+            isPullingBesideTransfer = true;
+        } else {
+            setMode(Mode.FOLLOWING);
+        }
+    }
+
     void setMode(Mode newMode) {
+        isPullingBesideTransfer &= newMode == Mode.PULLING;
         if ((mode == Mode.FOLLOWING) != (newMode == Mode.FOLLOWING)) {
             effects.add(new SetCatchingUp(newMode != Mode.FOLLOWING));
         }
@@ -162,6 +185,9 @@ final class LogCatchUp {
      */
     private boolean isHandoverDue(LogView log) {
 
+        if (isPullingBesideTransfer && areCommitsStalled(log) && log.hasLeader()) {
+            return !puller.hasEntries() && isShortTail(log);
+        }
         return !puller.hasEntries()
                 && (estimateMissedBytes(log) <= context.settings().getWindowBytes()
                         || context.getNanos() - lastOutOfReachNanos > RESPONSE_TIMEOUT_NANOS);

@@ -47,9 +47,6 @@ final class Rejoin {
     /** After this many failed transfers, a possible replay is preferred whatever it costs. */
     private static final int MAX_TRANSFER_FAILURES = 2;
 
-    /** The leader sends its tail on the connection of the heartbeats and lease offers, which more would delay on a slow link. */
-    private static final long MAX_RESUMED_TAIL_BYTES = 2 << 20;
-
     private final RecoveryContext context;
     private final List<RecoveryEffect> effects;
     private final RejoinReport report;
@@ -504,13 +501,11 @@ final class Rejoin {
                 && !isRepairing()
                 && !log.isAwaitingRepair()
                 && logCatchUp.areCommitsStalled(log)
-                && ((log.hasLeader() && !log.isBehindLeaderTail())
-                        ? logCatchUp.estimateMissedBytes(log) <= MAX_RESUMED_TAIL_BYTES
-                        : isMissedLogShort)) {
+                && (isMissedLogShort || logCatchUp.isShortTail(log))) {
             LOGGER.info(
                     "nothing commits, so the log continues after commitIndex={} during the transfer",
                     log.commitIndex());
-            logCatchUp.setMode(Mode.FOLLOWING);
+            logCatchUp.resumeBesideTransfer(log);
         }
     }
 

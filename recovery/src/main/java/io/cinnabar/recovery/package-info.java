@@ -34,7 +34,7 @@
  * <p>A replica with an empty or old disk skips too, so that it receives new entries only once, but does not count
  * until its gap has closed. Without a leader or a skip point, and during a repair, the log waits for the state
  * instead. If nothing commits for one to two seconds during a transfer, the majority may need that log. Except in a
- * repair, it then continues, provided that it lacks at most 2 MiB of the leader's tail or, beyond that tail, that the
+ * repair, it then continues, provided that it lacks at most 2 MiB of the leader's tail, or that the
  * peers have a missed log that is no larger than the missing state.
  *
  * <h2>Faults during a rejoin</h2>

@@ -45,6 +45,19 @@ class TransferProgressTests {
         verifyLeaderTailResumes(6000);
     }
 
+    @Test
+    void longLeaderTailThatIsSmallerThanTheStateIsPulledWhenCommitsStall() {
+        subject.crash();
+        for (int count = 0; count < 9000; count++) {
+            cluster.commitCommand(new long[] {TestCluster.getKey(count % 200)}, 32 << 10, 1);
+            cluster.runFor(1);
+        }
+        startTransfer(100);
+        cluster.leaderTailLength = 11_000;
+
+        verifyLogCatchesUpBeforeTheState();
+    }
+
     private void verifyLeaderTailResumes(int missedEntryCount) {
         subject.crash();
         for (int count = 0; count < missedEntryCount; count++) {
