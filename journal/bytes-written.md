@@ -53,3 +53,9 @@ The newest files were exempt from collection for good on an idle replica. A test
 Garbage is limited to about seven minutes of recent details, which bounds the copying at about the state in 800 s whatever the load.
 One replica with 3.1 GB had checkpoint files of 11.7 GB after 200 s of load, 6.6 GB five minutes later, and 4.2 GB after nine: 1.36 times the state, lines included,
 against a target of 1.2. It was not run at 20 GB.
+
+## Filling less of each log file
+
+On separate machines a replica filled 27 MB/s of log files beside 82 MB/s of log, since large writes extend a file to only four times its filled size.
+Filling an eighth as much while nearly all writes are large should save about 100 bytes for each command. **Not adopted:** with a single replica on a busy machine, one run each gave
+66 bytes of filling before and 88 after. Its writes were probably too small for the rule. It has not run on separate machines, where the cost in latency would show too.

@@ -172,6 +172,11 @@ public final class DetailsCollection implements DetailsConsumer, AutoCloseable {
         }
     }
 
+    /** Trades the latency of the log for throughput; see {@link FileAppender#setLongWrites}. */
+    public void enableLongWrites() {
+        appender.setLongWrites(true);
+    }
+
     /** Returns whether no read or snapshot before the marked state is open. */
     public boolean canMove() {
         return !details.isPinnedBefore(point);

@@ -21,8 +21,8 @@ final class DeadDetailsCollector {
     /** The scans take at most this fraction of the time. */
     private static final int SCAN_TIME_DIVISOR = 2;
 
-    /** The steps that run at once while the received details are in the headroom. */
-    private static final int MAX_STEP_COUNT = 3;
+    /** The steps that run at once while the received details are in the headroom. They mostly wait for the disk. */
+    private static final int MAX_STEP_COUNT = 5;
 
     /** Fetches wait once less than this fraction of the headroom is left, which must last until the next collection. */
     private static final int KEPT_HEADROOM_DIVISOR = 4;
@@ -83,8 +83,8 @@ final class DeadDetailsCollector {
                     context.store().getPurgeEpoch());
             // The log and the new details grow meanwhile. Steps that prove unnecessary do not run.
             GarbageBudget finalBudget = budget.subtractBytes(missingBytes)
-                    .withExpectedBytes(missingBytes / 2)
-                    .withKeptLogBytes(LOG_SIZE_FACTOR * details.getAppendedBytes());
+                    .withExpectedBytes(missingBytes)
+                    .withKeptLogBytes(computeSharedLogBytes());
             if (needsRecount || planCollection(state, DetailsRun::getGarbageBytes, finalBudget) != null) {
                 new Scan(state, finalBudget).start();
             }
@@ -103,6 +103,12 @@ final class DeadDetailsCollector {
         LogView log = context.host().getLogView();
         long checkpointIndex = context.store().getPoint().index();
         return checkpointIndex == 0 || (log.isGapDurable() && log.gapIndex() > checkpointIndex);
+    }
+
+    /** Returns a bound of the newest adopted files that the log also has, whose collection would free nothing. */
+    private long computeSharedLogBytes() {
+        return Math.min(
+                LOG_SIZE_FACTOR * details.getAppendedBytes(), context.log().getDiskBytes());
     }
 
     private @Nullable DetailsCollection planCollection(
@@ -153,6 +159,7 @@ final class DeadDetailsCollector {
             if (planned == null) {
                 return () -> finish(null);
             }
+            planned.enableLongWrites();
             return () -> scanSnapshot(lister -> lister.accept(planned), () -> {
                 snapshot.close();
                 details.getOmittedDetails().advancePoint(state.point());

@@ -362,6 +362,9 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         if (isLeaseReleased && current.isComplete()) {
             TransferDurability events =
                     context.host().getEventStore().requestTransferDurability(replayCheck.getAsBoolean());
+            if (events == TransferDurability.PENDING || mayCommitNeedSpace(current)) {
+                current.collector().poll(/* missingBytes= */ 0);
+            }
             if (events == TransferDurability.DURABLE) {
                 startCommitIfDue(current);
             } else if (events == TransferDurability.PENDING) {
@@ -375,18 +378,26 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         }
     }
 
+    /** Returns whether the commit waits for entries, which a full disk cannot log, or would itself hardly fit. */
+    private boolean mayCommitNeedSpace(Download current) {
+        return context.host().getStateView().appliedIndex()
+                        < current.store().getOmittedDetails().getPoint().index()
+                || current.collector().isFetchingBlocked(/* requestedBytes= */ 0);
+    }
+
     private void startCommitIfDue(Download current) {
         if (isSaving || current.collector().isTaskRunning()) {
             return;
         }
-        current.collector().close();
         long minIndex = current.store().getOmittedDetails().getPoint().index();
         long newAppliedIndex = context.host().getStateView().appliedIndex();
         if (minIndex == 0) {
             status = new Committing();
+            current.collector().close();
             startCommit(getPoint(), () -> current.output().commitSnapshot(current.digest()));
         } else if (newAppliedIndex >= minIndex) {
             status = new Committing();
+            current.collector().close();
             report.recordEvent("details_omitted");
             Snapshot state = context.host().openSnapshot();
             state.whenReady(() -> startLaterCommit(current, state));
