@@ -72,3 +72,37 @@ Alternated on new machines, all with the smaller prefault. An asterisk marks a r
 
 T and F stay, since a deployed replica has about 8 cores. F's own gain is only 0.5 to 0.7 s of the optimizing compiler. The former thresholds with T shorten the
 backlog here too (0.7 s against 1.1 to 1.4), and delay the images as much. Having both needs compiled execution without a long queue, and is open.
+
+## After an accelerated outage
+
+`bench rejoin --backlog-rate 500k` with seeds 1 to 3 on 32 idle cores, alternated. It misses the same 24 million commands in 50 s, and restarts 4 s after
+that load, so the shared disk is busier than in the standard run. No change between the two builds aimed at this time. All runs verified.
+
+| Seconds | 0.2.0 | 8c7756cb |
+|---|---|---|
+| Rejoin | 5.80, 6.00, 3.77 | 8.85, 3.50, 13.26 |
+| Serving | 4.79, 4.76, 3.11 | 8.27, 2.93, 6.71 |
+| Voting | 1.42, 0.96, 0.95 | 1.44, 0.96, 0.85 |
+| From the first byte to the last image | 2.69, 3.16, 1.54 | 5.24, 1.04, 4.80 |
+| From there to the end of the backlog | 0.40, 0.40, 0.29 | 1.23, 0.69, 0.78 |
+| From there to the last details | 1.32, 1.61, 0.94 | 1.78, 1.22, 3.77 |
+| The receiver's processor time | not reported | 41.5, 26.5, 40.9 |
+| The feed's events are complete | | 30.6, 24.9, 30.9 |
+| Survivors' worst second, % | 93, 91, 95 | 72, 98, 83 |
+| Received, as a multiple of the missing bytes | 1.82, 1.82, 1.81 | 1.82, 1.80, 1.72 |
+
+The new build's median is worse, and three runs that vary this much cannot say why. Its two slow runs had slow survivors too, which fits a slow
+phase of the disk, to which the feed's files add, and sources that then yield. Neither was recorded.
+
+The fastest run had these phases in sequence. The bounds are estimates.
+
+| Phase | Seconds | Bound |
+|---|---|---|
+| JVM and storage | 0.62 | About 0.35, the best start in `rejoin-startup.md` |
+| Connecting and planning | 0.22 | A few round trips |
+| From the plan to the first byte | 0.29 | One commit, and the sources' hashing of their dirty lines |
+| Images | 1.04 | 0.7 to 1.2 to read 1.25 GB of chains, which can begin at 0.6 |
+| Details, beside a backlog of 0.69 | 1.22 | 0.3 to 0.5 to write about 500 MB |
+| Checkpoint | 0.04 | One sync |
+
+Details wait for the last image only because their ids come from the images. Fetching them beside the images is the largest gain in sight, and was not built.

@@ -19,3 +19,5 @@ The sources also yielded for 5.5 s of that transfer, although the leader was alr
 
 **After the rejoin.** The limit ended 3 s after the replica was complete, and in a second run it then lagged by 100 to 900 ms for 35 s. For a minute,
 `LagReporter` now sends the leader a status request whenever execution is 50 ms behind, which keeps the limit.
+Its effect on real processes is not shown: the one run with it, on a busy machine, needed 58 s for its backlog and timed out at 60 s. Both runs had
+`--replicas 3 --state 400MB --rate 1500k --backlog 8000000`. A limit that follows the peer's applied index, instead of a measured rate, is untried.
