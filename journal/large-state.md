@@ -72,3 +72,26 @@ The same flags as above, with `--trains 13000`; 15.5 GB on 25.6 GB. Plain TCP fr
 - Not tried: a higher limit of copying for old files, which hold most of the garbage at just under a fifth each. On such a disk the feed would take what that frees, and the copying would double.
 
 Three groups of six machines answer the remaining questions at once, for the same core-hours as in turn: the large state with the parallel scan, the standard rejoin, and that with tickets.
+
+## The last runs on separate machines
+
+8 cores, TLS. Hosts took 0.1 to 2.9 cores of each machine on average, and that decided more than any change did. Times are the replica's own.
+
+| 15.5 GB on 25.6 GB, intact; plain TCP gave 140 to 690 MB/s | Serving; details received; complete, s | Notes |
+|---|---|---|
+| Parallel scan; three steps with short writes | 15; 96; 112 | Checkpoints came every 4 s on unhindered machines. The receiver freed 100 MB/s, and its log took 80. |
+| The same cluster; the receiver has five steps with long writes | 9; 33; 48 | It collected twice as fast, but its host was also quieter. Another replica then [waited for ever](bugs/transfer-waits-on-full-disk.md), so the run was not verified. |
+| With that fixed | 14; 60; 67 | Not verified: the benchmark's limit for probes came out as 5 ms, and was never met. Every replica became complete again. |
+
+In the last run, the worst second was 9% in the outage, 95% during the rejoin, and 2% in the 250 s after it, **without any injected fault**; 35 of 451 seconds were under 95%, and 2.3 million commands failed.
+Three survivors fell behind and skipped, one had a full disk for moments, and each wrote 340 to 390 MB/s. **So 15 GB on 25.6 GB with the feed's default retention misses every target but "no exit".**
+
+| 2 GB, 24 million behind; seeds 1, 2, 3 | Plain TCP before; after, MB/s | Link time, s | Serving, s | Complete, s | Benchmark's rejoin, s | Worst second, % |
+|---|---|---|---|---|---|---|
+| Standard, 0.95 GB; verified | 550; 790 | 2.7 to 3.3 | 5.3, 6.8, 3.8 | 5.3, 6.8, 3.8 | 8.3, 6.8, 3.8 | 97, 92, 96 |
+| Tickets, 1.7 GB; **not verified** | 650; 370 | 4.5 to 7.4 | 5.2, 8.8, 47 | 6.5, 10.4, 47 | None met the latency criterion in 76 s | 7, 89, 92 |
+
+The tickets' receiver lost 2.9 cores to its host on average.
+
+**Next.** The log after the gap is the receiver's largest cost: it grows by 84 MB/s, and only a further skip frees it. Advancing the gap in place, to a newer skip point that the state has executed, would
+bound it without a lapse in voting. Also untried: letting events yield before the headroom is half gone, a source's rate between 24 MiB/s and unlimited, and a deadline by which any transfer fetches again instead of collecting.
