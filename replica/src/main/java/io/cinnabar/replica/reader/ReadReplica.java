@@ -71,6 +71,9 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
     /** Longer than a failover of the leader or of the publisher. */
     private static final long MAX_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
 
+    /** Only the voters' heartbeats reveal a divergence, and another reader can supply entries and read indexes without them. */
+    private static final long MAX_HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private static final long SITE_RETURN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ReplicaEnvironment environment;
@@ -105,6 +108,7 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
     private boolean isStarted;
 
     private long entryNanos;
+    private long heartbeatNanos;
     private long publisherCheckNanos;
     private int repairCount;
     private @Nullable Runnable drainListener;
@@ -347,10 +351,13 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
         reads.dispatchConfirmed(state.getEngine(), applier.getDispatchedIndex());
     }
 
-    /** Only the first condition is needed for a right answer. The others send clients elsewhere before they wait. */
+    /** Only the first two conditions are needed for a right answer. The others send clients elsewhere before they wait. */
     private @Nullable Refusal findRefusal(long nowNanos) {
         if (recovery.getReadiness() == Readiness.RECOVERING || applier.hasLargeBacklog()) {
             return Refusal.RECOVERING;
+        }
+        if (nowNanos - heartbeatNanos >= MAX_HEARTBEAT_INTERVAL_NANOS) {
+            return Refusal.NO_LEADER;
         }
         if (nowNanos - entryNanos >= MAX_ENTRY_INTERVAL_NANOS) {
             return view.getLeaderId() == 0 ? Refusal.NO_LEADER : Refusal.RECOVERING;
@@ -470,7 +477,10 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
         @Override
         public void onHeartbeat() {
             roster = view.createRoster();
-            isStarted |= view.getLeaderId() != 0;
+            if (view.getLeaderId() != 0) {
+                isStarted = true;
+                heartbeatNanos = environment.getNanos();
+            }
             sources.assignSlots(view, recovery.getReadiness() != Readiness.COMPLETE, recovery::onPeerDisconnected);
             supplier.getPublisher().denySubscribers(view.getTable()::isRemoved);
             String divergence = view.findDivergence(

@@ -89,6 +89,23 @@ class ReaderScenarioTests {
     }
 
     @Test
+    void readerThatReachesOnlyAnotherReaderRefusesUntilItHearsAVoter() {
+        SimulatedReader reader = startReaders(2).getLast();
+        scenario.runMillis(1000);
+        ReaderNetwork network = scenario.cluster.getReaderNetwork();
+        scenario.getMachines().forEach(voter -> network.blockLink(voter.getId(), reader.getId()));
+
+        scenario.runMillis(6000);
+        Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
+
+        assertThat(sendBatch(reader, new Query.GetBooking(purchase.id(), Scenario.DEPARTURE)).refusal)
+                .isEqualTo(Refusal.NO_LEADER);
+        network.heal();
+        waitUntilReady(reader);
+        assertThat(readBooking(reader, purchase).isAccepted()).isTrue();
+    }
+
+    @Test
     void readerRefusesCommands() {
         assertThat(sendBatch(startReaders(1).getFirst(), scenario.createPurchase(0)).refusal)
                 .isEqualTo(Refusal.READ_ONLY);
