@@ -1,5 +1,6 @@
 package io.cinnabar.api.http;
 
+import io.cinnabar.client.transport.ModeratedEventLoop;
 import io.cinnabar.client.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -182,6 +183,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         byte[] bodyBytes = body.finish();
         Route route = Objects.requireNonNull(current.match).route();
         boolean usesReadThread = route.usesReadThread();
+        // Only commands wait for a disk, beside which the loop's interval is short.
+        int commandCount = usesReadThread || route.isReadOnly() ? 0 : 1;
+        ModeratedEventLoop eventLoop = (ModeratedEventLoop) context.executor();
+        eventLoop.addRequestCount(commandCount);
         CompletableFuture<Response> result = usesReadThread
                 ? server.readThreads()
                         .submit(
@@ -196,6 +201,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             if (usesReadThread) {
                 Transport.tryExecute(context.executor(), () -> respond(context, current, response));
             } else {
+                eventLoop.addRequestCount(-commandCount);
                 respond(context, current, response);
             }
         });

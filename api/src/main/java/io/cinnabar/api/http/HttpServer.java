@@ -69,7 +69,7 @@ public final class HttpServer implements AutoCloseable {
         this.address = address;
         this.security = security;
         this.settings = settings;
-        this.eventLoops = Transport.createEventLoops("http-io", settings.threadCount());
+        this.eventLoops = Transport.createModeratedEventLoops("http-io", settings.threadCount());
         this.readThreads = new ReadThreads(settings);
         this.definitionLoops = Transport.createEventLoops("http-definition", settings.threadCount());
         this.requestBudget = new MemoryBudget(settings.maxBufferedBytes());

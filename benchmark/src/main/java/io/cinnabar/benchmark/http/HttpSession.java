@@ -8,13 +8,13 @@ import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.ClientThreads;
 import io.cinnabar.client.ResultCallback;
+import io.cinnabar.client.transport.ModeratedEventLoop;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
@@ -50,8 +50,8 @@ public final class HttpSession implements Session {
     private final Session preloadSession;
     private final @Nullable AsciiString authorization;
     private final long requestTimeoutNanos;
-    private final EventLoopGroup eventLoops = Transport.createEventLoops("http-client", 1);
-    private final EventLoop eventLoop = eventLoops.next();
+    private final EventLoopGroup eventLoops = Transport.createModeratedEventLoops("http-client", 1);
+    private final ModeratedEventLoop eventLoop = (ModeratedEventLoop) eventLoops.next();
     private final List<ConnectionPool> pools;
 
     // Confined to the submitting thread.
@@ -127,6 +127,7 @@ public final class HttpSession implements Session {
             }
             Exchange exchange = waitingExchanges.removeFirst();
             if (!exchange.failIfTimedOut()) {
+                eventLoop.addRequestCount(1);
                 pool.sendRequest(exchange.createRequest(), exchange);
             }
         }
@@ -192,6 +193,7 @@ public final class HttpSession implements Session {
 
         @Override
         public void onResponse(int status, byte[] body) {
+            eventLoop.addRequestCount(-1);
             try {
                 if (status == ConnectionPool.NO_RESPONSE) {
                     isOutcomeUnknown = true;

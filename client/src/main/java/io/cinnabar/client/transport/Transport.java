@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
@@ -66,6 +67,17 @@ public final class Transport {
     public static EventLoopGroup createEventLoops(String name, int threadCount) {
         return new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory(name, true), createIoHandlerFactory());
+    }
+
+    /** Is {@link #createEventLoops} for {@link ModeratedEventLoop}s. */
+    public static EventLoopGroup createModeratedEventLoops(String name, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory(name, true), createIoHandlerFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
+                return new ModeratedEventLoop(this, executor, handlerFactory);
+            }
+        };
     }
 
     /** Creates one loop that polls its channels every millisecond, even if its queue of tasks is never empty. */
