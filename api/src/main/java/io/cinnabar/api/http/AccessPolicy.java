@@ -8,11 +8,14 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from a request's header whether it may use its route. Thread-safe.
@@ -53,15 +56,22 @@ final class AccessPolicy {
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    /** Returns the request's caller, or throws {@link ProblemException}. */
-    Caller authorize(Route route, HttpHeaders headers) {
+    /** The last token that one connection presented, which saves hashing it again. It is valid until a reload. */
+    static final class TokenCache {
+        private @Nullable Authenticator authenticator;
+        private byte[] tokenBytes = {};
+        private Caller caller = Caller.ANONYMOUS;
+    }
+
+    /** Returns the request's caller, or throws {@link ProblemException}. {@code cache} is confined to the calling thread. */
+    Caller authorize(Route route, HttpHeaders headers, TokenCache cache) {
         String token = security.isTlsEnabled() || security.hasFormerTokens() ? parseToken(headers) : "";
         if (!security.isTlsEnabled()) {
             checkOrigin(headers);
         }
         Caller caller = Caller.ANONYMOUS;
         if (route.role() != null) {
-            caller = authenticate(token);
+            caller = authenticate(token, cache);
             if (caller.role() != Role.RETAIL || !RETAIL_OPERATIONS.contains(route.method() + " " + route.path())) {
                 caller.requireRole(route.role());
             }
@@ -96,8 +106,13 @@ final class AccessPolicy {
         }
     }
 
-    private Caller authenticate(String token) {
+    private Caller authenticate(String token, TokenCache cache) {
         Authenticator authenticator = security.getAuthenticator();
+        // A proxy's connection carries the tokens of many clients, so the comparison takes constant time.
+        if (authenticator.equals(cache.authenticator)
+                && MessageDigest.isEqual(token.getBytes(StandardCharsets.UTF_8), cache.tokenBytes)) {
+            return cache.caller;
+        }
         Role role = authenticator.findRole(token);
         if (role == null) {
             String detail = token.isEmpty() ? "send Authorization: Bearer TOKEN" : "the token is unknown or revoked";
@@ -105,7 +120,10 @@ final class AccessPolicy {
                     Problem.create(ProblemType.UNAUTHENTICATED, detail),
                     Map.of("www-authenticate", "Bearer realm=\"cinnabar\""));
         }
-        return new Caller(token, authenticator.getTokenName(token), role);
+        cache.authenticator = authenticator;
+        cache.tokenBytes = token.getBytes(StandardCharsets.UTF_8);
+        cache.caller = new Caller(token, authenticator.getTokenName(token), role);
+        return cache.caller;
     }
 
     private static String parseToken(HttpHeaders headers) {

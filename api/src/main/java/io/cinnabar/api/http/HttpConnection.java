@@ -65,6 +65,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final PausableRequestDecoder decoder;
     private final boolean exceedsConnectionLimit;
     private final RequestBody body;
+    private final AccessPolicy.TokenCache tokenCache = new AccessPolicy.TokenCache();
     private @Nullable Exchange exchange;
     private long deadlineNanos;
     private boolean isExecuting;
@@ -167,7 +168,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         RequestTargets.convertToOriginForm(head);
         Router.Match match = server.router().findRoute(head.method().name(), head.uri());
         current.match = match;
-        current.recentCaller = server.accessPolicy().authorize(match.route(), head.headers());
+        current.recentCaller = server.accessPolicy().authorize(match.route(), head.headers(), tokenCache);
         server.accessPolicy().admitRequest(current.recentCaller);
         match.route().checkPreconditionFields(head.headers());
         body.begin(HttpUtil.getContentLength(head, 0L), match.route().maxBodyBytes());
@@ -218,7 +219,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             // The token may have been revoked while the body arrived, or while the request waited for a thread.
             Caller caller = recentCaller != null
                     ? recentCaller
-                    : server.accessPolicy().authorize(match.route(), current.head.headers());
+                    : server.accessPolicy()
+                            .authorize(match.route(), current.head.headers(), new AccessPolicy.TokenCache());
             Request request = new Request(
                     match.pathParameters(),
                     match.queryParameters(),

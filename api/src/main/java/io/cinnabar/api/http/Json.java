@@ -2,6 +2,7 @@ package io.cinnabar.api.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,11 @@ public final class Json {
 
     /** A record cannot tell null from an absent field, whose default may select more than the client meant. */
     private static void rejectNulls(byte[] json) {
+        // Only the literal has these bytes outside a string. Zero bytes mean UTF-16 or UTF-32.
+        String bytes = new String(json, StandardCharsets.ISO_8859_1);
+        if (!bytes.contains("null") && bytes.indexOf(0) < 0) {
+            return;
+        }
         try (JsonParser parser = MAPPER.createParser(json)) {
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 if (token == JsonToken.VALUE_NULL) {
