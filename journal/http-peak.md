@@ -3,7 +3,7 @@
 The target is 200,000 keyed commands/s with p99 under 50 ms. It had never been run: a `wrk` script sent nine reads for each hold, in a closed
 loop and without verification. `bench --interface http` replaces it.
 
-**The target is missed: 60,000/s is the highest rate that met the limit.** These are single runs of 20 s on one idle 32-core machine, with five
+**The target is missed.** At first 60,000/s was the highest rate that met the limit. These are single runs of 20 s on one idle 32-core machine, with five
 replicas, the standard state and `--threads 8`. All verified.
 
 | Offered | Achieved | p50, p99, ms | Cores of the cluster, the generator | Resident |
@@ -15,8 +15,43 @@ replicas, the standard state and `--threads 8`. All verified.
 A rejoin at 60,000/s, 1.5 million commands behind, voted after 2.4 s, served after 6.8 s and ended after 11.2 s. Its worst second had 84%.
 
 The cluster takes 300 µs for each command at 60,000/s, but only 60 µs for each further one up to 80,000/s. So most of the cost seems fixed.
-The untested suspect is tiny batches: each of 30 connection threads submits one in every iteration. Pacing them as the Java client does
-is the first thing to try, and the second is whether six threads beat four.
+The suspect was tiny batches: each of 30 connection threads submitted one in every iteration.
+
+## Polling at intervals
+
+Pacing only the batches would leave a wake-up for each request and each result, so the whole loop is paced (`ModeratedEventLoop`): from 8 commands in
+progress it polls every 40 µs for each, and at least every 2 ms. The generator's loops do the same. A connection also remembers its last token, and a
+body is parsed again for nulls only if it has that word. Those two were 3% and 1% of a connection thread's samples; the three were timed only together.
+
+`bench throughput --interface http --state 300MB --trains 9000 --threads 10 --rate 70k --warm-up 30s --rates 70k,100k,130k,160k --duration 5s`, alternated
+on 32 cores, without an AOT cache. All verified, at 2.7 GB resident. In the runs marked *, the virtual cores waited over 300 s for their host, against 11 to 36 s.
+
+| Figure | Before | After |
+|---|---|---|
+| p99 at 70,000/s, ms | 2,294*, 101, 57 | 36, 30, 303* |
+| Cores of the cluster there | 16.6*, 18.1, 18.3 | 18.0, 18.8, 16.2* |
+| Cores of the generator there | 5.3*, 5.3, 5.7 | 4.7, 4.8, 4.9* |
+| Achieved of 100,000/s | 68,739*, 84,524, 87,454 | 89,281, 93,917, 72,645* |
+
+**Wrong guess:** that tiny batches were most of the fixed cost. The cluster's cores did not fall, and it saturates near 90,000/s at 205 µs a command.
+The pause can add 2 ms each way to a read on a loop that has many commands, which was not measured.
+
+## Roofline
+
+200,000/s on 32 cores leave 160 µs for a command, generator included; it takes about 270. These are one profile's figures before the change, at 34,000/s
+with 900 trains on a busy machine, in µs for each command:
+
+| Part | Replicas | Generator |
+|---|---|---|
+| `send`, `recv`, `epoll` | 24 | 18 |
+| TLS | 10 | 7 |
+| JSON | 16 | 6, and its encoding among the 14 below |
+| HTTP codec, keys, tokens, names, futures | 48 | 11 |
+| Workers of five replicas; the workload | 31 | 14 |
+| Core, log and payload threads | 29 | |
+
+So system calls and TLS alone take 59 µs, which only HTTP/2 shares among requests, and the rest must halve too. The run with 9,000 trains was not profiled. It has
+ten times the definitions to cache, and `replica.options` limits inlining, which was tuned for rejoins; both are untested suspects.
 
 ## What failed first
 
