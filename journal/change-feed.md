@@ -50,10 +50,13 @@ either case, and is already in the log.
 | With pages of 256 KiB and reads of 125 ms on an overloaded machine, a consumer reached 41,000 to 139,000 events/s of 195,000. | Pages of up to 2 MiB. |
 | The fetch of events was counted in the rejoin time, although the replica served and voted. | The benchmark reports it separately, and `status --wait` still waits for it. |
 
-**Open:** only the replica that stores or sends a snapshot must have synced its events. If the others skip the same entries, or lose
-their unsynced events and then skip, one copy remains until they have fetched it. In simulator seed 72 of commit 5c9fa5ab a flipped bit
-hit that copy, and the consumer got 410. The checker now permits this loss, but only without a complete majority beside the damaged
-file. A skip could instead wait until a majority has the events, which would put them into the rejoin time.
+The first design let a transfer replace a replica's log while only its source had the events: see
+[the bug](bugs/events-on-one-disk.md), which has the rule and the rejected options.
+
+**A diverged replica can still emit wrong events.** Digests are compared seconds apart, so holding events back until the next
+one breaks the lag of 100 ms. Comparing a hash of each page with a peer might fit that lag, but adds a round trip and a
+second replica's write and read to each page, and stops the feed while a bare majority's other member catches up. It would
+protect only against faulty memory, which is outside the fault model and gives wrong replies in the same window. Not built.
 
 A read never waits in a replica, for the reason in [lists at one log position](snapshot-scans.md): the client polls.
 
