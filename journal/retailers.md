@@ -15,4 +15,4 @@ One `sell` token listed, read and cancelled another's booking, and held a whole 
 | The limit on held seats | For each departure, counted from its expiry queue when a retailer holds. It stores nothing. | One for the cluster, which would serialize the retailer's holds on one key. |
 | The rate | A token bucket on each replica. | A shared one, which needs a round trip for each request. |
 
-A forward stores no seller, so whoever knows a booking's id can learn that it has moved. Hiding forwards from retailers would break their own old references.
+Forwards and request ids are scoped too: see `bugs/retailer-sees-forward.md` and `bugs/retailer-gets-foreign-result.md`.

@@ -77,8 +77,9 @@ final class AfterSaleCommands {
     }
 
     private @Nullable Cause replaceLines(EventType eventType) {
-        if (allocator.readDuplicate()) {
-            return workspace.getDuplicateCause();
+        Cause conflict = allocator.checkAddedDepartures();
+        if (conflict != null) {
+            return conflict;
         }
         int replacedLineMask = getSelectedLineMask();
         workspace.removeLines(replacedLineMask);

@@ -49,8 +49,9 @@ final class HoldExchange {
 
     private @Nullable Cause checkCapacity() {
         workspace.readBooking();
-        if (allocator.readDuplicate()) {
-            return workspace.getDuplicateCause();
+        Cause conflict = allocator.checkAddedDepartures();
+        if (conflict != null) {
+            return conflict;
         }
         booking.removeLines(afterSale.getSelectedLineMask());
         return allocator.checkLimits(request.flag ? request.tailLength : booking.getDetailsLength());

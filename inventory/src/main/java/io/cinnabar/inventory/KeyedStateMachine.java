@@ -7,6 +7,7 @@ import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
 import io.cinnabar.engine.deduplication.ResultPolicy;
 import io.cinnabar.engine.deduplication.ResultStore;
+import io.cinnabar.engine.deduplication.ScopedRequestIds;
 import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
@@ -400,7 +401,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                 context,
                 describer.getRequest().keyCount,
                 Envelope.getRequestIdHigh(array, keyedOffset),
-                Envelope.getRequestIdLow(array, keyedOffset),
+                ScopedRequestIds.computeIdLow(array, keyedOffset, context),
                 getFingerprint(array, keyedOffset));
     }
 
@@ -505,7 +506,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                     context,
                     command.keyCount,
                     Envelope.getRequestIdHigh(array, keyedOffset),
-                    Envelope.getRequestIdLow(array, keyedOffset),
+                    ScopedRequestIds.computeIdLow(array, keyedOffset, context),
                     getFingerprint(array, keyedOffset),
                     isBookingIdOfSale(array, keyedOffset));
         }
@@ -515,7 +516,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                     context,
                     command.keyCount,
                     computeHashHigh(array, keyedOffset),
-                    Envelope.getRequestIdLow(array, keyedOffset),
+                    ScopedRequestIds.computeIdLow(array, keyedOffset, context),
                     command.opcode == Opcode.EXTEND);
         }
         return !isIdReused;
@@ -532,7 +533,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                 context,
                 describer.getRequest().keyCount,
                 computeHashHigh(array, keyedOffset),
-                Envelope.getRequestIdLow(array, keyedOffset));
+                ScopedRequestIds.computeIdLow(array, keyedOffset, context));
     }
 
     private long computeHashHigh(byte[] array, int keyedOffset) {

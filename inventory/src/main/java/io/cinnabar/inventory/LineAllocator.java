@@ -42,6 +42,25 @@ final class LineAllocator {
         return false;
     }
 
+    /**
+     * Returns why the draft, an existing booking, cannot gain the departures of the requested lines, or null. A retailer's booking
+     * must not shadow or replace the forward of another seller's booking with the same id.
+     */
+    @Nullable
+    Cause checkAddedDepartures() {
+        if (readDuplicate()) {
+            return workspace.getDuplicateCause();
+        }
+        byte[] caller = departures.getContext().getCallerName();
+        for (int index = 0; CallerNames.isRetailer(caller) && index < request.lineCount; index++) {
+            int keyIndex = request.lines[index].line.keyIndex;
+            if (!booking.hasShare(keyIndex) && workspace.history.hasForeignForward(keyIndex, booking, caller)) {
+                return Cause.BOOKING_ENDED;
+            }
+        }
+        return null;
+    }
+
     /** Returns null on success; otherwise the draft and all seats are as before. */
     @Nullable
     Cause addLines(int detailsLength) {

@@ -17,6 +17,7 @@ import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.DefinitionCodec;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineTerms;
 import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Seat;
 import java.util.ArrayList;
@@ -154,10 +155,11 @@ final class ReceiptDescriber {
         definition.truncate(0);
         departures.getHeader(line.keyIndex).writeDefinition(definition);
         return DefinitionCodec.describeLine(
-                new ByteReader(definition.getArray(), 0, definition.getLength()),
-                lineNumber,
-                line.fromStop,
-                line.toStop,
-                seats);
+                        new ByteReader(definition.getArray(), 0, definition.getLength()),
+                        lineNumber,
+                        line.fromStop,
+                        line.toStop,
+                        seats)
+                .withTerms(requested.options == null ? LineTerms.NONE : requested.options.toTerms(line.countTickets()));
     }
 }

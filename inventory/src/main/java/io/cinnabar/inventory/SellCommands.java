@@ -62,7 +62,7 @@ final class SellCommands {
         return switch (workspace.findOutcome()) {
             case UNKNOWN -> null;
             case ENDED, PARTLY_KNOWN -> Cause.BOOKING_ENDED;
-            case MOVED -> Cause.BOOKING_MOVED;
+            case MOVED -> workspace.isForeignBooking() ? Cause.BOOKING_ENDED : Cause.BOOKING_MOVED;
         };
     }
 

@@ -56,7 +56,7 @@ final class Workspace {
                 return reader.readOtherShares() ? null : Cause.STALE_REFERENCE;
             }
         }
-        return history.findOutcome(booking, keyMask) == BookingHistory.Outcome.MOVED
+        return history.findOutcome(booking, keyMask) == BookingHistory.Outcome.MOVED && !isForeignBooking()
                 ? Cause.STALE_REFERENCE
                 : Cause.BOOKING_NOT_FOUND;
     }

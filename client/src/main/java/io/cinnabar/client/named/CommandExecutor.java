@@ -68,12 +68,7 @@ final class CommandExecutor {
     CompletableFuture<NamedResult<NamedReceipt>> exchangeLines(NamedExchange exchange, @Nullable UUID requestId) {
         PendingRequest<DescribedReceipt> request = beginBookingRequest(
                 exchange.removal().getBookingId(), Fingerprints.computeForExchange(exchange), requestId);
-        CompletableFuture<NamedResult<DescribedReceipt>> outcome = exchange.hasIncompleteLine()
-                ? executeIncompleteExchange(request, exchange)
-                : executeExchange(
-                        request,
-                        exchange,
-                        exchange.lines().stream().map(CompletedLine::new).toList());
+        CompletableFuture<NamedResult<DescribedReceipt>> outcome = completeAndExecuteExchange(request, exchange);
         return finishBookingRequest(request, outcome, exchange.removal().reference(), exchange.lines());
     }
 
@@ -128,7 +123,7 @@ final class CommandExecutor {
     }
 
     /** The retry of an accepted exchange finds another version. Storing that rejection then returns the first result. */
-    private CompletableFuture<NamedResult<DescribedReceipt>> executeIncompleteExchange(
+    private CompletableFuture<NamedResult<DescribedReceipt>> completeAndExecuteExchange(
             PendingRequest<DescribedReceipt> request, NamedExchange exchange) {
         return completeLines(exchange)
                 .<CompletableFuture<NamedResult<DescribedReceipt>>>handle((lines, failure) -> {

@@ -358,6 +358,10 @@ final class NameResolver {
         throw createStopNotFound(text);
     }
 
+    List<Coach> getCoaches() {
+        return coaches;
+    }
+
     /** Returns the indexes of the calls that correspond to {@code inherited}, of the replaced train; at least one. */
     private List<Integer> findInheritedStops(CompletedLine.Call inherited) {
         List<Integer> calls = findCorrespondingCalls(inherited);

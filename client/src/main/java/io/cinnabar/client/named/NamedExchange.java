@@ -6,6 +6,7 @@ import io.cinnabar.protocol.inventory.BookingStatus;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.SaleOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,13 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 record NamedExchange(
         Command.Cancel removal, List<Integer> lineOrder, List<NamedLineRequest> lines, byte @Nullable [] details) {
-    boolean hasIncompleteLine() {
-        return lines.stream()
-                .anyMatch(line -> line.from() == null
-                        || line.to() == null
-                        || (needsClass(line) || (line.seats() == null && line.seatCount() == null)));
-    }
-
     /** Returns why the inventory rejects this exchange of {@code booking} before it checks the new lines, or null. */
     @Nullable
     NamedRejection findRejection(Booking booking) {
@@ -57,18 +51,20 @@ record NamedExchange(
                     line.from() != null ? null : getCommonCall("from", counterparts, BookedLine::fromStop, definitions);
             CompletedLine.Call to =
                     line.to() != null ? null : getCommonCall("to", counterparts, BookedLine::toStop, definitions);
+            SaleOptions options = new InheritedOptions(counterparts, lines, definitions).completeOptions(line);
             boolean hasSeats = line.seats() != null;
+            boolean needsClass = !hasSeats && line.travelClass() == null && !options.withoutSeat();
             NamedLineRequest request = new NamedLineRequest(
                     line.train(),
                     line.date(),
                     line.from(),
                     line.to(),
                     line.seats(),
-                    needsClass(line) ? getCommonClass(described) : line.travelClass(),
+                    needsClass ? getCommonClass(described) : line.travelClass(),
                     hasSeats || line.seatCount() != null
                             ? line.seatCount()
                             : Integer.valueOf(getCommonSeatCount(described)));
-            completed.add(new CompletedLine(request.withOptions(line.toOptions()), from, to));
+            completed.add(new CompletedLine(request.withOptions(options), from, to));
         }
         return completed;
     }
@@ -77,12 +73,6 @@ record NamedExchange(
     Command.Exchange createCommand(List<LineRequest> resolved) {
         return new Command.Exchange(
                 removal.reference(), removal.expectedVersion(), removal.lineNumbers(), resolved, details);
-    }
-
-    private static boolean needsClass(NamedLineRequest line) {
-        return line.seats() == null
-                && line.travelClass() == null
-                && !line.toOptions().withoutSeat();
     }
 
     private boolean replacesAllLines() {

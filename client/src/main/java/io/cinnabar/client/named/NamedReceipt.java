@@ -25,8 +25,7 @@ public record NamedReceipt(
         List<NamedLine> lines = new ArrayList<>(requestedLines.size());
         for (DescribedReceipt.Line line : receipt.addedLines()) {
             NamedLineRequest requested = requestedLines.get(lines.size());
-            lines.add(NamedLine.from(requested.train(), requested.date(), line)
-                    .withTerms(requested.toOptions().toTerms(requireNonNullElse(requested.seatCount(), 1))));
+            lines.add(NamedLine.from(requested.train(), requested.date(), line).withTerms(line.terms()));
         }
         BookingReference reference = requireNonNullElse(receipt.reference(), requestedReference);
         return new NamedReceipt(

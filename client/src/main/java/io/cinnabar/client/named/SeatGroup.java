@@ -38,7 +38,7 @@ record SeatGroup(String travelClass, Coach.Kind kind, SeatCriteria criteria) {
         return coach.travelClass().equals(travelClass) && coach.kind() == kind;
     }
 
-    private static SeatGroup describeSeats(List<Seat> seats, LineTerms terms, List<Coach> coaches) {
+    static SeatGroup describeSeats(List<Seat> seats, LineTerms terms, List<Coach> coaches) {
         List<List<String>> properties =
                 seats.stream().map(seat -> listProperties(seat, coaches)).toList();
         List<String> required = properties.stream()

@@ -240,7 +240,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         ResultRecords.writeCompactHeader(
                 encodedRecord,
                 Envelope.getRequestIdHigh(array, offset),
-                Envelope.getRequestIdLow(array, offset),
+                ScopedRequestIds.computeIdLow(array, offset, context),
                 ResultRecords.packFields(retentionEnd, false, length),
                 policy.getFingerprint(array, offset));
         encodedRecord.writeBytes(result.getArray(), resultOffset, length);
@@ -270,7 +270,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
                     encodedRecord,
                     getRecordKey(array, offset, part++),
                     Envelope.getRequestIdHigh(array, offset),
-                    Envelope.getRequestIdLow(array, offset),
+                    ScopedRequestIds.computeIdLow(array, offset, context),
                     ResultRecords.packFields(retentionEnd, isLongLived, length),
                     (int) fingerprint);
             if (extension != 0 && EngineRules.forEntry(context).storesFingerprintExtensions()) {
@@ -309,7 +309,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
                 context.getSharedSegment(),
                 getRecordKey(array, offset, part),
                 Envelope.getRequestIdHigh(array, offset),
-                Envelope.getRequestIdLow(array, offset),
+                ScopedRequestIds.computeIdLow(array, offset, context),
                 context.getLogTime());
     }
 

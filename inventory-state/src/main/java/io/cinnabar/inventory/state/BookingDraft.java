@@ -205,6 +205,10 @@ public final class BookingDraft {
         return Arrays.equals(sellerName, 0, sellerLength, caller, CallerNames.getNameOffset(caller), caller.length);
     }
 
+    void clearSeller() {
+        sellerLength = 0;
+    }
+
     void loadSeller(Image image, int nameNumber) {
         sellerLength = NameTable.copyName(image, nameNumber, sellerName);
     }
@@ -312,9 +316,11 @@ public final class BookingDraft {
         return Integer.toUnsignedLong(words[wordIndex]) | (long) words[wordIndex + 1] << Integer.SIZE;
     }
 
-    /** Takes the version and reference of {@code source}. */
+    /** Takes the version, reference and seller of {@code source}. */
     void copyReference(BookingDraft source) {
         version = source.version;
+        sellerLength = source.sellerLength;
+        System.arraycopy(source.sellerName, 0, sellerName, 0, sellerLength);
         referenceKeyCount = source.referenceKeyCount;
         System.arraycopy(source.referenceSegmentKeys, 0, referenceSegmentKeys, 0, referenceKeyCount);
         System.arraycopy(source.referenceCoachMasks, 0, referenceCoachMasks, 0, referenceKeyCount);

@@ -19,7 +19,7 @@ public final class BookingHistory {
         ENDED,
         /** It has ended, or its forward was evicted or has expired; departures that were not searched may have its details. */
         PARTLY_KNOWN,
-        /** The draft has a later reference and version, with a departure that was not searched. */
+        /** The draft has the seller of a forward, and its later reference and version, with a departure that was not searched. */
         MOVED
     }
 
@@ -101,6 +101,17 @@ public final class BookingHistory {
                         || departure.forwards.find(scratch) != ForwardTable.NOT_FOUND);
     }
 
+    /** Returns whether a command left a forward with the draft's id, and a seller other than {@code caller}, on one departure. */
+    public boolean hasForeignForward(int keyIndex, BookingDraft booking, byte[] caller) {
+        StoredDeparture departure = departures.get(keyIndex);
+        int forward = departure.root == Image.NULL ? ForwardTable.NOT_FOUND : departure.forwards.find(booking);
+        if (forward == ForwardTable.NOT_FOUND || departure.forwards.isByRetirement(forward)) {
+            return false;
+        }
+        departure.forwards.read(forward, scratch);
+        return !scratch.hasSeller(caller);
+    }
+
     /** Records the change of a booking that now has the departures in {@code keyMask}, and its next reference. */
     void recordChange(BookingDraft booking, int keyMask) {
         int oldKeyMask = booking.shareMask;
@@ -172,6 +183,7 @@ public final class BookingHistory {
             return false;
         }
         table.read(share, scratch);
+        scratch.clearSeller(); // As in the forward that the sweep will write.
         return true;
     }
 

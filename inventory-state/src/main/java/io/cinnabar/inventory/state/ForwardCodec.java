@@ -10,7 +10,7 @@ import io.cinnabar.engine.image.Image;
  * <pre>
  * state       42 bits of discard time; if INLINE, 2 x 5 of coach index and 10 of version
  * body        32 bits of version, 32 of the first extension; if INLINE, the other departure's segment key
- * extensions  the key count; per departure: the low and high half of its segment key, its coach mask
+ * extensions  4 bits of key count and, if by a command, 27 of the seller's name number; per departure: the low and high half of its segment key, its coach mask
  *   packed    3 bits of key count modulo 8, 5 for each of the first five coach indexes, and a set sign; per other
  *             departure: the halves of its key; with over five departures, the other coach indexes
  * </pre>
@@ -33,6 +33,7 @@ final class ForwardCodec {
 
     private static final int FIRST_WORD_COACH_BITS = FIRST_WORD_KEY_COUNT * COACH_BITS;
     private static final int FIRST_WORD_COACH_MASK = (1 << FIRST_WORD_COACH_BITS) - 1;
+    private static final int SELLER_SHIFT = 4;
     private static final int NOT_PACKABLE = -1;
     private static final int MAX_WORD_COUNT = 28;
 
@@ -56,10 +57,11 @@ final class ForwardCodec {
         return isInline(forward) ? Image.NULL : departure.image.getInt(forward + EXTENSION_OFFSET);
     }
 
-    /** Replaces the draft's version and reference by those of {@code forward}. */
+    /** Replaces the draft's version, reference and seller by those of {@code forward}. A retirement stores no seller. */
     void read(int forward, BookingDraft booking) {
         Image image = departure.image;
         booking.referenceKeyCount = 0;
+        booking.clearSeller();
         if (isInline(forward)) {
             long fields = getState(forward) & ((1L << SlotPool.KIND_SHIFT) - 1);
             int coaches = (int) (fields >>> TIME_BITS);
@@ -83,7 +85,8 @@ final class ForwardCodec {
             }
             return;
         }
-        for (int index = 0; index < words[0]; index++) {
+        booking.loadSeller(image, words[0] >>> SELLER_SHIFT);
+        for (int index = 0; index < (words[0] & ((1 << SELLER_SHIFT) - 1)); index++) {
             booking.addReferenceKey(BookingDraft.unpackSegmentKey(words, 1 + 3 * index), words[3 + 3 * index]);
         }
     }
@@ -104,6 +107,9 @@ final class ForwardCodec {
                     | coaches << TIME_BITS;
         } else {
             int wordCount = coaches == NOT_PACKABLE ? fillWords(booking) : fillPackedWords(booking, coaches);
+            if (isByCommand) {
+                words[0] |= booking.storeSeller(image) << SELLER_SHIFT;
+            }
             image.putInt(forward + SlotPool.BODY_OFFSET, booking.version);
             image.putInt(forward + EXTENSION_OFFSET, SlotPool.writeExtensions(image, pool, words, wordCount));
             state = (long) (isByCommand ? BY_COMMAND : BY_RETIREMENT) << SlotPool.KIND_SHIFT;

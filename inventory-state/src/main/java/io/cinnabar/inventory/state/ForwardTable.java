@@ -57,7 +57,11 @@ final class ForwardTable {
         return forward != NOT_FOUND && departure.logTime < codec.getDiscardTime(forward) ? forward : NOT_FOUND;
     }
 
-    /** Replaces the draft's version and reference by those of {@code forward}. */
+    boolean isByRetirement(int forward) {
+        return codec.isByRetirement(forward);
+    }
+
+    /** Replaces the draft's version, reference and seller by those of {@code forward}. */
     void read(int forward, BookingDraft booking) {
         codec.read(forward, booking);
     }

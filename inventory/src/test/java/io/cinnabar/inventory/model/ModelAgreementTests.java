@@ -142,10 +142,19 @@ class ModelAgreementTests {
             command.encode(envelope, id.getMostSignificantBits(), id.getLeastSignificantBits(), request.deadline());
             ByteWriter result = new ByteWriter();
             // A retailer cannot send an operator's command.
-            engine.setCallerName(command.getOpcode().isAdministrative() ? new byte[0] : callerName);
+            byte[] caller = command.getOpcode().isAdministrative() ? new byte[0] : callerName;
+            String retailer = CallerNames.isRetailer(caller)
+                    ? CallerNames.getTokenName(new String(caller, StandardCharsets.US_ASCII))
+                    : null;
+            engine.setCallerName(caller);
             engine.executeCommand(envelope.finish(), 0, now, result);
             Reply expected = resultStore.executeCommand(
-                    command, request.requestId(), request.deadline(), now, () -> model.executeCommand(command));
+                    command,
+                    retailer,
+                    request.requestId(),
+                    request.deadline(),
+                    now,
+                    () -> model.executeCommand(command));
             compareReply(step, command, decodeReply(command, result), expected);
         }
 

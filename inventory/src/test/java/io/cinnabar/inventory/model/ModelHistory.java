@@ -23,7 +23,12 @@ import java.util.stream.Stream;
 final class ModelHistory {
     private record Key(long segmentKey, BookingId id) {}
 
-    private record Forward(BookingReference reference, int version) {}
+    /** {@code seller} is null if a retirement wrote it. */
+    private record Forward(BookingReference reference, int version, String seller) {
+        boolean isHiddenFrom(String retailer) {
+            return retailer != null && !retailer.equals(seller);
+        }
+    }
 
     /** The largest number of departures that a booking had when its id was recorded. */
     private final Map<Key, Integer> departureCounts = new HashMap<>();
@@ -37,10 +42,10 @@ final class ModelHistory {
         segmentKeys.forEach(segmentKey -> departureCounts.merge(new Key(segmentKey, id), departureCount, Math::max));
     }
 
-    void recordMove(Set<Long> oldKeys, Receipt receipt) {
+    void recordMove(Set<Long> oldKeys, Receipt receipt, String seller) {
         BookingReference reference = receipt.reference();
         if (!oldKeys.equals(Set.copyOf(listKeys(reference)))) {
-            Forward forward = new Forward(reference, receipt.version());
+            Forward forward = new Forward(reference, receipt.version(), seller);
             oldKeys.forEach(segmentKey -> forwards.put(new Key(segmentKey, reference.id()), forward));
             listKeys(reference).forEach(segmentKey -> forwards.replace(new Key(segmentKey, reference.id()), forward));
         }
@@ -59,22 +64,28 @@ final class ModelHistory {
             if (booking.coachMasks.size() > 1) {
                 forwards.putIfAbsent(
                         new Key(segmentKey, booking.id),
-                        new Forward(booking.getReference(Set.of(segmentKey)), booking.version));
+                        new Forward(booking.getReference(Set.of(segmentKey)), booking.version, null));
             }
         }
     }
 
-    void checkUnused(BookingId id, Set<Long> segmentKeys, long now) {
+    /** {@code retailer} is null for any other caller, as in the following methods. */
+    void checkUnused(BookingId id, Set<Long> segmentKeys, long now, String retailer) {
         List<Long> keys = List.copyOf(segmentKeys);
-        rejectIfMoved(id, keys, Cause.BOOKING_MOVED);
+        rejectIfMoved(id, keys, Cause.BOOKING_MOVED, retailer);
         rejectIf(
                 findForward(id, keys).isPresent()
                         || findDepartureCount(id, keys, now).isPresent(),
                 Cause.BOOKING_ENDED);
     }
 
-    void checkNotMoved(BookingReference reference) {
-        rejectIfMoved(reference.id(), listKeys(reference), Cause.STALE_REFERENCE);
+    void checkNotMoved(BookingReference reference, String retailer) {
+        rejectIfMoved(reference.id(), listKeys(reference), Cause.STALE_REFERENCE, retailer);
+    }
+
+    void checkNoForeignForward(BookingId id, long segmentKey, String retailer) {
+        Forward forward = forwards.get(new Key(segmentKey, id));
+        rejectIf(forward != null && forward.seller() != null && forward.isHiddenFrom(retailer), Cause.BOOKING_ENDED);
     }
 
     /** Returns whether a booking that was not found has ended, and had no departure beyond those of the reference. */
@@ -95,9 +106,9 @@ final class ModelHistory {
         return reference.keys().stream().noneMatch(key -> key.coachMask() == Parts.ALL_COACHES);
     }
 
-    private void rejectIfMoved(BookingId id, List<Long> keys, Cause cause) {
+    private void rejectIfMoved(BookingId id, List<Long> keys, Cause cause, String retailer) {
         Forward forward = findForward(id, keys).orElse(null);
-        if (forward != null && !keys.containsAll(listKeys(forward.reference()))) {
+        if (forward != null && !forward.isHiddenFrom(retailer) && !keys.containsAll(listKeys(forward.reference()))) {
             throw new RejectedException(
                     new Rejection(cause, Rejection.NO_LINE, forward.reference(), forward.version()));
         }

@@ -252,11 +252,11 @@ final class ModelInventory {
 
     Result<?> executeQuery(Query<?> query) {
         return toResult(() -> switch (query) {
-            case Query.GetBooking get -> readBooking(get.reference());
+            case Query.GetBooking get -> readBooking(get.reference(), null);
             case Query.GetSellerBooking get -> {
                 ModelBooking booking = findBooking(get.reference());
                 rejectIf(booking != null && !booking.sale.seller().equals(get.seller()), Cause.BOOKING_NOT_FOUND);
-                yield readBooking(get.reference());
+                yield readBooking(get.reference(), get.seller());
             }
             case Query.GetAvailability get ->
                 get.ranges().stream()
@@ -294,7 +294,7 @@ final class ModelInventory {
         booking.sale = new Sale(seller, 0);
         initializer.accept(booking);
         checkDuplicates(booking, command.lines(), false);
-        history.checkUnused(booking.id, collectDeclaredMasks(command).keySet(), now);
+        history.checkUnused(booking.id, collectDeclaredMasks(command).keySet(), now, getRetailer());
         return completeCommand(booking, replaceLines(booking, Command.ALL_LINES, command));
     }
 
@@ -354,7 +354,7 @@ final class ModelInventory {
             return new Receipt(update.reference(), status, booking.version + 1, 0, List.of());
         }
         Receipt receipt = completeCommand(booking, addedLines);
-        history.recordMove(oldKeys, receipt);
+        history.recordMove(oldKeys, receipt, booking.sale.seller());
         if (booking.status == BookingStatus.HELD) {
             history.recordHoldChange(booking);
         }
@@ -365,7 +365,7 @@ final class ModelInventory {
             BookingReference reference, int expectedVersion, Map<Long, Integer> declaredMasks) {
         Set<Long> declaredKeys = declaredMasks.keySet();
         rejectIf(isForeign(findBooking(reference)), Cause.BOOKING_NOT_FOUND);
-        ModelBooking booking = getBooking(reference, declaredKeys);
+        ModelBooking booking = getBooking(reference, declaredKeys, getRetailer());
         booking.computeCoachMasks()
                 .forEach((key, mask) ->
                         rejectIf((mask & ~declaredMasks.get(key)) != 0, Cause.STALE_REFERENCE, booking, declaredKeys));
@@ -382,7 +382,7 @@ final class ModelInventory {
         Set<Integer> removedLines = selectLines(booking, exchange.lineNumbers());
         rejectIf(isForeign(findBooking(exchange.hold())), Cause.HOLD_NOT_FOUND);
         if (findBooking(exchange.hold()) == null) {
-            history.checkNotMoved(exchange.hold());
+            history.checkNotMoved(exchange.hold(), getRetailer());
             rejectIf(true, Cause.HOLD_NOT_FOUND);
         }
         ModelBooking hold = getBookingForUpdate(exchange.hold(), exchange.expectedHoldVersion(), declaredMasks);
@@ -419,6 +419,11 @@ final class ModelInventory {
         return masks;
     }
 
+    /** Returns null unless the caller is a retailer. */
+    private String getRetailer() {
+        return maxHeldSeats == null ? null : seller;
+    }
+
     private boolean isForeign(ModelBooking booking) {
         return maxHeldSeats != null && booking != null && !booking.sale.seller().equals(seller);
     }
@@ -446,10 +451,10 @@ final class ModelInventory {
                 .orElse(null);
     }
 
-    private ModelBooking getBooking(BookingReference reference, Set<Long> declaredKeys) {
+    private ModelBooking getBooking(BookingReference reference, Set<Long> declaredKeys, String retailer) {
         ModelBooking booking = findBooking(reference);
         if (booking == null) {
-            history.checkNotMoved(reference);
+            history.checkNotMoved(reference, retailer);
         }
         rejectIf(booking == null, Cause.BOOKING_NOT_FOUND);
         rejectIf(!booking.isLive(now), Cause.HOLD_EXPIRED);
@@ -469,6 +474,10 @@ final class ModelInventory {
                     other,
                     Set.of(line.departure().getSegmentKey()));
         }
+        lines.stream()
+                .map(line -> line.departure().getSegmentKey())
+                .filter(key -> isUpdate && !booking.computeCoachMasks().containsKey(key))
+                .forEach(key -> history.checkNoForeignForward(booking.id, key, getRetailer()));
     }
 
     private static Set<Integer> selectLines(ModelBooking booking, Set<Integer> lineNumbers) {
@@ -705,10 +714,10 @@ final class ModelInventory {
                 .forEach(booking -> booking.lines.values().removeIf(line -> line.departure() == departure));
     }
 
-    private Booking readBooking(BookingReference reference) {
+    private Booking readBooking(BookingReference reference, String retailer) {
         Set<Long> declaredKeys =
                 reference.keys().stream().map(BookingReference.Key::segmentKey).collect(Collectors.toSet());
-        return getBooking(reference, declaredKeys).toBooking(declaredKeys, true);
+        return getBooking(reference, declaredKeys, retailer).toBooking(declaredKeys, true);
     }
 
     private Availability readAvailability(LegRange range) {

@@ -18,20 +18,27 @@ final class ModelResultStore {
     /** The result is null unless the code is {@code EXECUTED}. */
     record Reply(ResultCode code, Result<?> result) {}
 
-    private record Key(long scope, UUID requestId) {}
+    private record Key(long scope, String retailer, UUID requestId) {}
 
     private record StoredResult(byte[] payload, Result<?> result, long retentionEnd) {}
 
     private final Map<Key, StoredResult> results = new HashMap<>();
 
-    Reply executeCommand(Command<?> command, UUID requestId, long deadline, long now, Supplier<Result<?>> execution) {
+    /** {@code retailer} is null for any other caller. */
+    Reply executeCommand(
+            Command<?> command,
+            String retailer,
+            UUID requestId,
+            long deadline,
+            long now,
+            Supplier<Result<?>> execution) {
         if (deadline > now + 15 * 60_000) {
             return new Reply(ResultCode.DEADLINE_TOO_FAR, null);
         }
         long idHigh = requestId.getMostSignificantBits();
         boolean isTimed = TimedIds.isTimed(idHigh);
         long segmentKey = getFirstSegmentKey(command);
-        Key key = new Key(isTimed ? Partition.getNumber(segmentKey) : segmentKey, requestId);
+        Key key = new Key(isTimed ? Partition.getNumber(segmentKey) : segmentKey, retailer, requestId);
         long retentionEnd = isTimed ? Math.max(deadline, TimedIds.getExpiryTime(idHigh)) : deadline;
         ByteWriter writer = new ByteWriter();
         command.encode(writer, 0, 0, 0);

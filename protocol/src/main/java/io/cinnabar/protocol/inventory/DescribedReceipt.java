@@ -20,7 +20,15 @@ public record DescribedReceipt(
         long expiryTime,
         List<Line> addedLines) {
     /** A line on the departure of the request's line with the same index. */
-    public record Line(int lineNumber, Call from, Call to, List<SeatLabels> seats) {}
+    public record Line(int lineNumber, Call from, Call to, List<SeatLabels> seats, LineTerms terms) {
+        public Line(int lineNumber, Call from, Call to, List<SeatLabels> seats) {
+            this(lineNumber, from, to, seats, LineTerms.NONE);
+        }
+
+        public Line withTerms(LineTerms newTerms) {
+            return newTerms.equals(terms) ? this : new Line(lineNumber, from, to, seats, newTerms);
+        }
+    }
 
     /** A stop, with its departure time at the start of a line and its arrival time at the end. */
     public record Call(String code, String name, @Nullable Instant time) {}
@@ -35,6 +43,9 @@ public record DescribedReceipt(
         /** The reference lacks the booking id. A seat has an empty coach, and no class, if both are those of the seat before. */
         COMPACT
     }
+
+    /** In a line number: the terms follow the seats. Only format version 7 has terms. */
+    private static final int TERMS_FLAG = 0x80;
 
     private static final Form[] FORMS = Form.values();
 
@@ -52,10 +63,14 @@ public record DescribedReceipt(
         Varints.write(writer, expiryTime);
         writer.writeByte(addedLines.size());
         for (Line line : addedLines) {
-            writer.writeByte(line.lineNumber);
+            boolean hasTerms = !line.terms.equals(LineTerms.NONE);
+            writer.writeByte(hasTerms ? line.lineNumber | TERMS_FLAG : line.lineNumber);
             writeCall(writer, line.from);
             writeCall(writer, line.to);
             writeSeats(writer, line.seats, isCompact);
+            if (hasTerms) {
+                line.terms.write(writer);
+            }
         }
     }
 
@@ -73,7 +88,9 @@ public record DescribedReceipt(
             int lineNumber = reader.readUnsignedByte();
             Call from = readCall(reader);
             Call to = readCall(reader);
-            lines.add(new Line(lineNumber, from, to, readSeats(reader)));
+            List<SeatLabels> seats = readSeats(reader);
+            LineTerms terms = (lineNumber & TERMS_FLAG) == 0 ? LineTerms.NONE : LineTerms.read(reader);
+            lines.add(new Line(lineNumber & ~TERMS_FLAG, from, to, seats, terms));
         }
         return new DescribedReceipt(reference, status, version, expiryTime, lines);
     }

@@ -57,6 +57,43 @@ class RetailerApiTests {
     }
 
     @Test
+    void forwardsAndRequestIdsBelongToTheirRetailer() throws IOException {
+        ApiClient rival = issueToken("rival", new RetailLimits(100_000, 3));
+        List.of("M1", "M2", "M3").forEach(admin::loadDeparture);
+        JsonNode booking = agency.post("/v1/bookings", "{'lines': [%s]}".formatted(formatLine("M1", "")))
+                .expectStatus(201);
+        String path = "/v1/bookings/" + booking.get("reference").asString();
+        String sale = "{'id': '%s', 'lines': [%%s]}".formatted(booking.get("id").asString());
+        String exchange = "{'expected_version': 1, 'lines': [%s]}";
+        agency.post(path + "/exchange", exchange.formatted(formatLine("M2", "")))
+                .expectStatus(200);
+
+        rival.post("/v1/bookings", sale.formatted(formatLine("M1", ""))).expectProblem(410, "booking-ended");
+        String sameId =
+                rival.post("/v1/bookings", sale.formatted(formatLine("M3", ""))).getHeader("location");
+        rival.post(sameId + "/exchange", exchange.formatted(formatLine("M1", "")))
+                .expectProblem(410, "booking-ended");
+        agency.get(path).expectStatus(200);
+
+        BookingReference reference =
+                BookingReference.parse(booking.get("reference").asString());
+        UUID requestId = UUID.randomUUID();
+        try (CinnabarClient owner = cluster.connectBinary("client-agency.properties");
+                CinnabarClient other = cluster.connectBinary("client-rival.properties")) {
+            assertThat(other.submit(new Query.GetBooking(reference))
+                            .join()
+                            .getRejection()
+                            .cause())
+                    .isEqualTo(Cause.BOOKING_NOT_FOUND);
+            Command.Cancel cancel = new Command.Cancel(reference);
+            assertThat(owner.submit(cancel, requestId).join().getRejection().cause())
+                    .isEqualTo(Cause.STALE_REFERENCE);
+            assertThat(other.submit(cancel, requestId).join().getRejection().cause())
+                    .isEqualTo(Cause.BOOKING_NOT_FOUND);
+        }
+    }
+
+    @Test
     void retailerHasExactlyTheOperationsThatTheDocumentLists() {
         List<String> allowed = new ArrayList<>();
         for (String operation : OpenApiDocument.listOperations()) {
@@ -140,7 +177,8 @@ class RetailerApiTests {
         }
         assertThat(admin.get(path).expectStatus(200).get("version").asInt()).isOne();
         assertThat(admin.get("/v1/events?limit=1000").expectStatus(200).findValuesAsString("token_name"))
-                .containsOnly("admin", "agency");
+                .contains("admin", "agency")
+                .isSubsetOf("admin", "agency", "rival");
     }
 
     @Test

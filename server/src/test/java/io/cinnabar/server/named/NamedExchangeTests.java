@@ -8,11 +8,16 @@ import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.NamedResult;
 import io.cinnabar.client.named.NamedSeat;
 import io.cinnabar.protocol.inventory.BookedLine;
+import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.SaleOptions;
+import io.cinnabar.protocol.inventory.SeatCriteria;
 import io.cinnabar.protocol.inventory.Stop;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -26,6 +31,38 @@ class NamedExchangeTests extends NamedInventoryTestBase {
     @BeforeEach
     void loadDepartures() {
         List.of("1", "2", "3", "4").forEach(this::load);
+    }
+
+    @Test
+    void wheelchairSpaceAndCompartmentsAreKeptOrTheExchangeIsRejected() {
+        Coach sleeper = new Coach(
+                "S",
+                "second",
+                Coach.Kind.BERTHS,
+                List.of("1", "2", "3", "4", "5", "6"),
+                Map.of("WHEELCHAIR", List.of("6")),
+                List.of(List.of("1", "2"), List.of("3", "4")));
+        List.of("5", "6").forEach(train -> load(train, "Bern", List.of(sleeper)));
+        SeatCriteria wheelchair = new SeatCriteria(List.of("WHEELCHAIR"), List.of(), false, null);
+        for (SeatCriteria criteria : List.of(
+                wheelchair,
+                new SeatCriteria(List.of(), List.of(), true, null),
+                new SeatCriteria(List.of(), List.of(), false, Gender.LADIES))) {
+            NamedReceipt booking = buy(createLine("5").withOptions(new SaleOptions(criteria)));
+            assertThat(exchange(first, null, booking, createLine("1", "second", 1))
+                            .rejection()
+                            .cause())
+                    .isEqualTo(Cause.NO_MATCHING_SEATS);
+            assertThat(exchange(first, null, booking, createLine("6", "second", 1))
+                            .requireValue()
+                            .addedLines())
+                    .usingRecursiveFieldByFieldElementComparatorOnFields("wholeCompartment", "compartmentGender")
+                    .isEqualTo(booking.addedLines());
+        }
+
+        NamedReceipt withCompanion = buy(createLine("5").withOptions(new SaleOptions(wheelchair)), createLine("5"));
+        assertThatThrownBy(() -> exchange(first, null, withCompanion, createLine("1", "second", 2)))
+                .hasMessageContaining("wheelchairProperties=[[WHEELCHAIR], none]");
     }
 
     @Test

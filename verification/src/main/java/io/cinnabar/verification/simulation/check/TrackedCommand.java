@@ -43,6 +43,8 @@ public final class TrackedCommand {
     private byte @Nullable [] storedResult;
 
     /** The latest deadline among the executions that returned {@link #storedResult}. */
+    private @Nullable Boolean isRetail;
+
     private long latestDeadline;
 
     /** The attempts that were not refused as not applied. */
@@ -62,6 +64,14 @@ public final class TrackedCommand {
 
     public long getDeadline() {
         return Envelope.getDeadline(envelope, 0);
+    }
+
+    /** Returns whether every attempt comes from the retailer, whose request ids are its own. The first call decides. */
+    public boolean resolveIsRetail(boolean isRetailIfUnset) {
+        if (isRetail == null) {
+            isRetail = isRetailIfUnset;
+        }
+        return isRetail;
     }
 
     /** Gives later attempts a new deadline, as a caller does that retries long afterwards. */

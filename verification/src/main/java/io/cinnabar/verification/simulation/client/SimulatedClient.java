@@ -8,6 +8,8 @@ import io.cinnabar.verification.simulation.cluster.SimulatedCluster;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulationContext;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ public final class SimulatedClient {
     private final long timeoutNanos;
     private List<TrackedCommand> commands = List.of();
     private @Nullable Attempt currentAttempt;
+    private List<TrackedCommand> deferredCommands = List.of();
+    private @Nullable String retailer;
     private int attemptCount;
     private boolean isStopped;
 
@@ -59,7 +63,9 @@ public final class SimulatedClient {
         Attempt attempt;
         if (!commands.isEmpty()) {
             context.counters().increment(Counter.RETRIES);
-            attempt = Attempt.sendCommands(context, machine, commands, selectRetailer());
+            attempt = Attempt.sendCommands(context, machine, commands, retailer);
+        } else if (!deferredCommands.isEmpty()) {
+            attempt = sendFirstAttempt(machine, deferredCommands);
         } else if (context.drawChance(READ_PROBABILITY)) {
             attempt = Attempt.sendReads(
                     context,
@@ -67,11 +73,11 @@ public final class SimulatedClient {
                     Stream.generate(workload::drawQuery).limit(1 + count / 2).toList());
         } else {
             long windowMillis = context.drawLogUniform(500, 10_000);
-            commands = Stream.generate(() -> workload.drawTrackedCommand(windowMillis))
-                    .limit(count)
-                    .toList();
-            attemptCount = 0;
-            attempt = Attempt.sendCommands(context, machine, commands, selectRetailer());
+            attempt = sendFirstAttempt(
+                    machine,
+                    Stream.generate(() -> workload.drawTrackedCommand(windowMillis))
+                            .limit(count)
+                            .toList());
         }
         currentAttempt = attempt;
         if (!context.drawChance(RESPONSE_LOSS_PROBABILITY)) {
@@ -80,12 +86,19 @@ public final class SimulatedClient {
         context.events().schedule(timeoutNanos, () -> finishAttempt(attempt, false));
     }
 
-    /** Returns a retailer for some of the batches that one may send, and otherwise null. */
-    private @Nullable String selectRetailer() {
-        boolean isRetail = context.oracle().getLastIndex() % 3 == 0
-                && commands.stream()
+    /** Sends some batches as a retailer. A late retry keeps its caller, and is deferred to the next batch if that differs. */
+    private Attempt sendFirstAttempt(SimulatedMachine machine, List<TrackedCommand> candidates) {
+        boolean prefersRetail = context.oracle().getLastIndex() % 3 == 0
+                && candidates.stream()
                         .noneMatch(command -> command.getCommand().getOpcode().isAdministrative());
-        return isRetail ? CallerNames.formatRetailer("agency", 4) : null;
+        boolean isRetail = candidates.getFirst().resolveIsRetail(prefersRetail);
+        Map<Boolean, List<TrackedCommand>> byCaller =
+                candidates.stream().collect(Collectors.groupingBy(command -> command.resolveIsRetail(prefersRetail)));
+        commands = byCaller.getOrDefault(isRetail, List.of());
+        deferredCommands = byCaller.getOrDefault(!isRetail, List.of());
+        retailer = isRetail ? CallerNames.formatRetailer("agency", 4) : null;
+        attemptCount = 0;
+        return Attempt.sendCommands(context, machine, commands, retailer);
     }
 
     private void finishAttempt(Attempt attempt, boolean hasResults) {
