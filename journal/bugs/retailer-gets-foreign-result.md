@@ -9,3 +9,7 @@ Rejected: mixing the name into the fingerprint, which lets a retailer occupy ano
 recompute the keys of a keyed command; a fast hash, with which a retailer can compute an id that maps to another's.
 
 The simulator's client drew its caller for each attempt, so its retries relied on this leak. A command now keeps its retailer.
+
+**In the simulator's upgrades** from version 6, 10 of 41 seeds then failed `APPLIED_ONCE`: a retailer's first attempt ran in an entry without
+a caller, and its retry under the scoped id. No cluster reaches that state, since every release with the role writes at least version 7.
+The simulated retailer now starts with that version, as timed ids do.

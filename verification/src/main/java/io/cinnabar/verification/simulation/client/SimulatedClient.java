@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation.client;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.TrackedCommand;
@@ -88,7 +89,9 @@ public final class SimulatedClient {
 
     /** Sends some batches as a retailer. A late retry keeps its caller, and is deferred to the next batch if that differs. */
     private Attempt sendFirstAttempt(SimulatedMachine machine, List<TrackedCommand> candidates) {
-        boolean prefersRetail = context.oracle().getLastIndex() % 3 == 0
+        // Entries name their caller from version 7 on, and no release with the role retail writes an earlier version.
+        boolean prefersRetail = context.oracle().getFormatVersion() >= FormatVersion.V7
+                && context.oracle().getLastIndex() % 3 == 0
                 && candidates.stream()
                         .noneMatch(command -> command.getCommand().getOpcode().isAdministrative());
         boolean isRetail = candidates.getFirst().resolveIsRetail(prefersRetail);
