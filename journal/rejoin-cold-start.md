@@ -106,3 +106,16 @@ The fastest run had these phases in sequence. The bounds are estimates.
 | Checkpoint | 0.04 | One sync |
 
 Details wait for the last image only because their ids come from the images. Fetching them beside the images is the largest gain in sight, and was not built.
+
+## A regression after the replica is complete
+
+`bench rejoin`, seeds 1 to 3, alternated on 32 idle cores. All runs verified.
+
+| | bd396e42 | dc9d951f |
+|---|---|---|
+| Rejoin, s | 3.54, 3.57, 3.42 | 5.21, 13.02, 8.97 |
+| The replica's own `complete`, s | 3.48, 3.49, 3.34 | 4.20, 3.30, 3.41 |
+| Survivors' worst second, % | 98, 96, 94 | 96, 70, 85 |
+| p99, ms | 14, 13, 13 | 29, 110, 35 |
+
+The time is lost after `complete`. The suspect, not yet tested, is the fetch of the missed events, which ends after about 26 s.
