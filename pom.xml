@@ -28,6 +28,7 @@
     <module>client</module>
     <module>transport</module>
     <module>replica</module>
+    <module>reader</module>
     <module>feed</module>
     <module>backup</module>
     <module>migration</module>

@@ -30,3 +30,9 @@ command line, the JSON and the dashboard, and clients of 0.2.0 ignore trailing b
 No fixture changed. Seeds 1 to 16 of the simulator have the same fingerprints in 0.2.0 and in 13965e50, which has the moves, the
 registrations and one class for each simulated fault. The compiler missed one thing: a test named `openapi.yaml` by its old
 path in a string.
+
+## `reader`
+
+Readers and changes of membership took `replica` to 11,321 lines. The package of the readers already depended on the rest only through `ReaderHost`,
+`ReaderRecovery` and the registry, so it became a module above `replica`. The three records that a status shows stayed, and three methods became public.
+Seeds 1 to 12, of which 2, 7 and 12 have readers, keep their fingerprints.

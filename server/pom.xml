@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.cinnabar</groupId>
+      <artifactId>cinnabar-reader</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.cinnabar</groupId>
       <artifactId>cinnabar-feed</artifactId>
       <version>${project.version}</version>
     </dependency>

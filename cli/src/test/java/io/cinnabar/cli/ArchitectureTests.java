@@ -36,6 +36,7 @@ class ArchitectureTests {
             "api",
             "backup",
             "feed",
+            "reader",
             "replica",
             "transport",
             "client",
@@ -65,7 +66,8 @@ class ArchitectureTests {
     void replicationKnowsNothingOfTrains() {
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages("feed", "replica", "recovery", "engine", "consensus", "storage"))
+                .resideInAnyPackage(
+                        toPackages("feed", "reader", "replica", "recovery", "engine", "consensus", "storage"))
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(toPackages("inventory", "protocol.inventory"))
@@ -87,7 +89,7 @@ class ArchitectureTests {
     void stateAndReadsDoNotNeedRaft() {
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages("replica.state"))
+                .resideInAnyPackage(toPackages("reader", "replica.state"))
                 .or()
                 .haveSimpleName("ReadPipeline")
                 .should()
@@ -119,7 +121,7 @@ class ArchitectureTests {
     void replicationDoesNotUseTheVersionOfTheRelease() {
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages("replica", "recovery", "consensus"))
+                .resideInAnyPackage(toPackages("reader", "replica", "recovery", "consensus"))
                 .should()
                 .accessField(FormatVersion.class, "CURRENT")
                 .check(CLASSES);
@@ -138,7 +140,16 @@ class ArchitectureTests {
         noClasses()
                 .that()
                 .resideInAnyPackage(toPackages(
-                        "server", "api", "backup", "feed", "replica", "transport", "client", "recovery", "consensus"))
+                        "server",
+                        "api",
+                        "backup",
+                        "feed",
+                        "reader",
+                        "replica",
+                        "transport",
+                        "client",
+                        "recovery",
+                        "consensus"))
                 .should()
                 .callMethodWhere(target(name("getReplicaCount")))
                 .check(CLASSES);
@@ -165,7 +176,8 @@ class ArchitectureTests {
     void simulatedCodeUsesNoClockThreadOrSocket() {
         noClasses()
                 .that()
-                .resideInAnyPackage(toPackages("feed", "replica", "inventory", "recovery", "engine", "consensus"))
+                .resideInAnyPackage(
+                        toPackages("feed", "reader", "replica", "inventory", "recovery", "engine", "consensus"))
                 .should()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

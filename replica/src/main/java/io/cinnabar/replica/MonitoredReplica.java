@@ -1,7 +1,7 @@
 package io.cinnabar.replica;
 
-import io.cinnabar.replica.reader.ReaderView;
 import io.cinnabar.replica.request.RequestHandler;
+import io.cinnabar.replica.status.ReaderView;
 import io.cinnabar.replica.status.ReplicaDiagnostics;
 import java.util.List;
 import java.util.function.Consumer;

@@ -5,7 +5,7 @@ import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.consensus.ReadIndexSource;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.recovery.ReaderSource;
-import io.cinnabar.replica.reader.ReaderRoster;
+import io.cinnabar.replica.status.ReaderRoster;
 import java.util.List;
 import java.util.Set;
 

@@ -1,4 +1,4 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 import io.cinnabar.cluster.ReaderTransport;
 import io.cinnabar.cluster.ReplicaAddress;

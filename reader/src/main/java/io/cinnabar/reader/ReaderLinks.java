@@ -1,4 +1,4 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerListener;

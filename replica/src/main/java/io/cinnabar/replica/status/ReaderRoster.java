@@ -1,4 +1,4 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.replica.status;
 
 import io.cinnabar.protocol.wire.ReaderList;
 import java.util.List;
@@ -8,10 +8,10 @@ import java.util.Map;
 public record ReaderRoster(ReaderList list, List<ReaderView> views) {
     public static final ReaderRoster EMPTY = new ReaderRoster(ReaderList.EMPTY, List.of());
 
-    static ReaderRoster create(ReaderTable table, Map<Integer, ReaderState> statesByReaderId) {
+    public static ReaderRoster create(ReaderList list, Map<Integer, ReaderState> statesByReaderId) {
         return new ReaderRoster(
-                table.getList(),
-                table.getList().readers().stream()
+                list,
+                list.readers().stream()
                         .map(reader -> new ReaderView(reader, statesByReaderId.get(reader.id())))
                         .toList());
     }

@@ -1,4 +1,4 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.cluster.PeerMessageType;
@@ -8,15 +8,17 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.wire.ReaderIds;
+import io.cinnabar.reader.ReaderMessage.Heartbeat;
+import io.cinnabar.reader.ReaderMessage.MarkerRequest;
+import io.cinnabar.reader.ReaderMessage.Report;
 import io.cinnabar.recovery.LogView;
 import io.cinnabar.recovery.message.SnapshotMarker;
 import io.cinnabar.replica.ReaderHost;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.ReplicaRegistry;
 import io.cinnabar.replica.ReplicaSettings;
-import io.cinnabar.replica.reader.ReaderMessage.Heartbeat;
-import io.cinnabar.replica.reader.ReaderMessage.MarkerRequest;
-import io.cinnabar.replica.reader.ReaderMessage.Report;
+import io.cinnabar.replica.status.ReaderRoster;
+import io.cinnabar.replica.status.ReaderState;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.EntryType;
 import java.util.Map;
@@ -159,7 +161,7 @@ public final class ReaderService {
     }
 
     private void publishRoster() {
-        host.setRoster(ReaderRoster.create(table, listStates()));
+        host.setRoster(ReaderRoster.create(table.getList(), listStates()));
     }
 
     private Map<Integer, ReaderState> listStates() {

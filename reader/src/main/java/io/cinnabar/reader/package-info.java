@@ -1,6 +1,6 @@
 /**
- * Readers: replicas outside Raft and the peer mesh. {@link io.cinnabar.replica.reader.ReadReplica} is one, and {@link
- * io.cinnabar.replica.reader.ReaderService} is a voter's part. See journal/read-replicas.md.
+ * Readers: replicas outside Raft and the peer mesh. {@link io.cinnabar.reader.ReadReplica} is one, and {@link
+ * io.cinnabar.reader.ReaderService} is a voter's part. See journal/read-replicas.md.
  *
  * <ul>
  *   <li>A publisher sends only committed entries, from memory. It retains no log on disk for a subscriber.
@@ -10,4 +10,4 @@
  *   <li>Voters are the majority of a rejoin's sources, and only their digests can start a repair.
  * </ul>
  */
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;

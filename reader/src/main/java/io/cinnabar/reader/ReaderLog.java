@@ -1,4 +1,4 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.consensus.LogOutput;

@@ -1,15 +1,16 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.ReaderTransport;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.ReaderList;
+import io.cinnabar.reader.ReaderMessage.Heartbeat;
+import io.cinnabar.reader.ReaderMessage.MarkerRequest;
+import io.cinnabar.reader.ReaderMessage.Report;
+import io.cinnabar.reader.ReaderMessage.SourceResponse;
 import io.cinnabar.replica.ReplicaEnvironment;
-import io.cinnabar.replica.reader.ReaderMessage.Heartbeat;
-import io.cinnabar.replica.reader.ReaderMessage.MarkerRequest;
-import io.cinnabar.replica.reader.ReaderMessage.Report;
-import io.cinnabar.replica.reader.ReaderMessage.SourceResponse;
+import io.cinnabar.replica.status.ReaderState;
 import io.cinnabar.replica.storage.DeferredWrites;
 import java.util.HashMap;
 import java.util.List;

@@ -1,13 +1,13 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.consensus.RaftSettings;
 import io.cinnabar.consensus.ReadIndexSource;
+import io.cinnabar.reader.ReaderMessage.Demand;
+import io.cinnabar.reader.ReaderMessage.Denial;
+import io.cinnabar.reader.ReaderMessage.IndexRequest;
+import io.cinnabar.reader.ReaderMessage.SourceRequest;
 import io.cinnabar.recovery.ReaderSource;
-import io.cinnabar.replica.reader.ReaderMessage.Demand;
-import io.cinnabar.replica.reader.ReaderMessage.Denial;
-import io.cinnabar.replica.reader.ReaderMessage.IndexRequest;
-import io.cinnabar.replica.reader.ReaderMessage.SourceRequest;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import org.jspecify.annotations.Nullable;

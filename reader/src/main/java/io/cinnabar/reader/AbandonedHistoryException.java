@@ -1,4 +1,4 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 /** Stops a reader whose data may contain entries that a forced vote has discarded. */
 public final class AbandonedHistoryException extends RuntimeException {

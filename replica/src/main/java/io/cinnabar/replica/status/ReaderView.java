@@ -1,4 +1,4 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.replica.status;
 
 import io.cinnabar.protocol.wire.ReaderList;
 import org.jspecify.annotations.Nullable;

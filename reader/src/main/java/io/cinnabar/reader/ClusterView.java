@@ -1,9 +1,11 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.protocol.wire.ReaderList;
-import io.cinnabar.replica.reader.ReaderMessage.Heartbeat;
+import io.cinnabar.reader.ReaderMessage.Heartbeat;
 import io.cinnabar.replica.state.DigestMonitor;
+import io.cinnabar.replica.status.ReaderRoster;
+import io.cinnabar.replica.status.ReaderState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -66,7 +68,7 @@ final class ClusterView {
     }
 
     ReaderRoster createRoster() {
-        return ReaderRoster.create(table, statesByReaderId);
+        return ReaderRoster.create(table.getList(), statesByReaderId);
     }
 
     /** Returns the highest commit index that any voter has reported. */

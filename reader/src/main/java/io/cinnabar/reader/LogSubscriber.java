@@ -1,13 +1,13 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 import io.cinnabar.consensus.ReadIndexSource;
+import io.cinnabar.reader.ReaderMessage.Demand;
+import io.cinnabar.reader.ReaderMessage.Denial;
+import io.cinnabar.reader.ReaderMessage.Entries;
+import io.cinnabar.reader.ReaderMessage.Eviction;
+import io.cinnabar.reader.ReaderMessage.IndexRequest;
+import io.cinnabar.reader.ReaderMessage.IndexResponse;
 import io.cinnabar.replica.ReaderHost;
-import io.cinnabar.replica.reader.ReaderMessage.Demand;
-import io.cinnabar.replica.reader.ReaderMessage.Denial;
-import io.cinnabar.replica.reader.ReaderMessage.Entries;
-import io.cinnabar.replica.reader.ReaderMessage.Eviction;
-import io.cinnabar.replica.reader.ReaderMessage.IndexRequest;
-import io.cinnabar.replica.reader.ReaderMessage.IndexResponse;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
 import java.util.ArrayDeque;

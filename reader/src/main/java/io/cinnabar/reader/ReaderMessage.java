@@ -1,8 +1,9 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.recovery.message.Message;
+import io.cinnabar.replica.status.ReaderState;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.replica.status;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
@@ -11,12 +11,12 @@ import io.cinnabar.protocol.ByteWriter;
  * @param readCount the reads that its process has admitted
  */
 public record ReaderState(boolean isServing, boolean isComplete, long appliedIndex, int publisherId, long readCount) {
-    static ReaderState decode(ByteReader reader) {
+    public static ReaderState decode(ByteReader reader) {
         return new ReaderState(
                 reader.readBoolean(), reader.readBoolean(), reader.readLong(), reader.readInt(), reader.readLong());
     }
 
-    ByteWriter encode(ByteWriter writer) {
+    public ByteWriter encode(ByteWriter writer) {
         return writer.writeBoolean(isServing)
                 .writeBoolean(isComplete)
                 .writeLong(appliedIndex)

@@ -1,4 +1,4 @@
-package io.cinnabar.replica.reader;
+package io.cinnabar.reader;
 
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
@@ -6,6 +6,7 @@ import io.cinnabar.cluster.Site;
 import io.cinnabar.cluster.Topology;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.recovery.message.MessageCodec;
+import io.cinnabar.replica.status.ReaderState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
