@@ -34,6 +34,7 @@ public final class Engine implements AutoCloseable {
     }
 
     private final Supplier<StateMachine> stateMachines;
+    private final StateMachinePool indexBuilders;
     private final EngineSettings settings;
     private final EngineExecutors executors;
     private final State state = new State();
@@ -52,6 +53,7 @@ public final class Engine implements AutoCloseable {
                     .formatted(settings.workerCount(), executors.workers().size()));
         }
         this.stateMachines = stateMachines;
+        indexBuilders = new StateMachinePool(stateMachines);
         this.settings = settings;
         this.executors = executors;
     }
@@ -241,9 +243,10 @@ public final class Engine implements AutoCloseable {
 
     /** Workers would build them in the order of a backlog's dependencies, and so mostly one at a time. */
     private void buildIndexes(Partition partition, long logTime) {
-        StateMachine stateMachine = stateMachines.get();
-        partition.forEachSegment(stateMachine::buildIndexes);
-        stateMachine.buildSharedIndexes(partition.getSharedSegment(), logTime);
+        indexBuilders.runTask(stateMachine -> {
+            partition.forEachSegment(stateMachine::buildIndexes);
+            stateMachine.buildSharedIndexes(partition.getSharedSegment(), logTime);
+        });
     }
 
     private void reportInstalled() {

@@ -1,6 +1,7 @@
 package io.cinnabar.engine.checkpoint;
 
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.StateMachinePool;
 import io.cinnabar.engine.details.DetailsCollection;
 import io.cinnabar.engine.details.DetailsCollection.MarkedState;
 import io.cinnabar.engine.details.DetailsCollection.Order;
@@ -49,7 +50,7 @@ public final class Checkpointer {
 
     private final CheckpointStore store;
     private final CheckpointSettings settings;
-    private final Supplier<StateMachine> stateMachineFactory;
+    private final StateMachinePool stateMachines;
     private final Executor core;
     private final Executor background;
     private final Listener listener;
@@ -91,7 +92,7 @@ public final class Checkpointer {
             Listener listener) {
         this.store = store;
         this.settings = settings;
-        this.stateMachineFactory = stateMachineFactory;
+        stateMachines = new StateMachinePool(stateMachineFactory);
         this.core = core;
         this.background = background;
         this.listener = listener;
@@ -300,7 +301,7 @@ public final class Checkpointer {
             MarkedState state = new MarkedState(snapshot.getPoint(), base.getImageBytes(), purgeEpoch);
             return new DetailsScan(
                     snapshot,
-                    stateMachineFactory,
+                    stateMachines,
                     mayScan
                             ? DetailsCollection.plan(
                                     store,

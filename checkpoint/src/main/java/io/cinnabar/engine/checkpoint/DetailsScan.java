@@ -1,18 +1,17 @@
 package io.cinnabar.engine.checkpoint;
 
-import io.cinnabar.engine.StateMachine;
+import io.cinnabar.engine.StateMachinePool;
 import io.cinnabar.engine.details.DetailsCollection;
 import io.cinnabar.engine.details.DetailsConsumer;
 import io.cinnabar.engine.details.GarbageRecount;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.snapshot.Snapshot;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the details that a checkpoint's images refer to, for a collection, a recount, both or neither. Thread-safe. */
 record DetailsScan(
         Snapshot snapshot,
-        Supplier<StateMachine> stateMachineFactory,
+        StateMachinePool stateMachines,
         @Nullable DetailsCollection collection,
         @Nullable GarbageRecount recount) {
     boolean isEmpty() {
@@ -41,7 +40,7 @@ record DetailsScan(
 
     private void listDetails(int number, DetailsConsumer consumer) {
         try (Partition scratch = new Partition(number)) {
-            snapshot.listDetails(number, stateMachineFactory.get(), scratch, consumer);
+            stateMachines.runTask(stateMachine -> snapshot.listDetails(number, stateMachine, scratch, consumer));
         }
     }
 }
