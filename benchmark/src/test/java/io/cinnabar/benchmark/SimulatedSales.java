@@ -86,8 +86,9 @@ public final class SimulatedSales implements AutoCloseable {
 
     /** Returns a session that reads the state as it is once every hold has expired. */
     public Session openLateSession() {
-        return inventory.openSession(
-                () -> nowNanos / EpochClock.NANOS_PER_MILLI + WorkloadSettings.HOLD_DURATION.toMillis() + 1);
+        return inventory.openSession(() -> nowNanos / EpochClock.NANOS_PER_MILLI
+                + workload.getSettings().holdDuration().toMillis()
+                + 1);
     }
 
     @Override

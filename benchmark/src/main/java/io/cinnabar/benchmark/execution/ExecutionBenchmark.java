@@ -7,7 +7,6 @@ import io.cinnabar.benchmark.report.Report;
 import io.cinnabar.benchmark.system.InProcessInventory;
 import io.cinnabar.benchmark.verify.StateVerifier;
 import io.cinnabar.benchmark.workload.Workload;
-import io.cinnabar.benchmark.workload.WorkloadSettings;
 import io.cinnabar.engine.SchedulerKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,7 +117,7 @@ public final class ExecutionBenchmark {
         if (digests.stream().distinct().count() > 1) {
             workload.getViolations().add("the engines' digests differ: " + digests);
         }
-        long expiredTime = logTime + WorkloadSettings.HOLD_DURATION.toMillis() + 1;
+        long expiredTime = logTime + workload.getSettings().holdDuration().toMillis() + 1;
         long bookingCount = new StateVerifier(workload, () -> inventory.openSession(() -> expiredTime)).verifyState();
         return LoadSummary.describeVerification(bookingCount, workload.getViolations());
     }

@@ -16,7 +16,6 @@ import io.cinnabar.benchmark.workload.WorkloadSettings;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -25,8 +24,6 @@ import java.util.function.Consumer;
 /** The course of every run: preload, warm up, measure, verify, report. */
 public final class Benchmark {
     private static final double MIN_LARGE_STATE_SHARE = 0.9;
-
-    private static final Duration EXPIRY_DELAY = WorkloadSettings.HOLD_DURATION.plusSeconds(1);
 
     private Benchmark() {}
 
@@ -122,7 +119,7 @@ public final class Benchmark {
 
     /** Waits until the holds of a stopped workload have expired, and returns how many bookings it has verified. */
     static long verifyWorkload(SystemUnderTests system, Workload workload) {
-        EpochClock.sleep(EXPIRY_DELAY);
+        EpochClock.sleep(workload.getSettings().holdDuration().plusSeconds(1));
         return new StateVerifier(workload, () -> system.openSession(0)).verifyState();
     }
 

@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 
 /** Draws new bookings: their party, departures, legs and seats. Confined to its seller's thread. */
 final class BookingPlanner {
-    private static final int HOLD_MILLIS = (int) WorkloadSettings.HOLD_DURATION.toMillis();
     private static final int MAX_DRAW_COUNT = 200;
 
     /** The hot train is not drawn again when it is full, so a complete scan of it would only slow the generator. */
@@ -19,6 +18,7 @@ final class BookingPlanner {
     private final DepartureCatalog catalog;
     private final Occupancy occupancy;
     private final int sellerIndex;
+    private final int holdMillis;
     private final BookingLedger ledger;
     private final SplittableRandom random;
     private final RankedDraws rankedDraws;
@@ -40,6 +40,7 @@ final class BookingPlanner {
         this.catalog = workload.getCatalog();
         this.occupancy = workload.getOccupancy();
         this.sellerIndex = sellerIndex;
+        this.holdMillis = (int) workload.getSettings().holdDuration().toMillis();
         this.ledger = workload.getLedger(sellerIndex);
         this.random = random;
         this.rankedDraws = new RankedDraws(catalog, random, this::loadDraw);
@@ -71,7 +72,7 @@ final class BookingPlanner {
         BookingId id = workload.getBookingId(sellerIndex, slot, ledger.getHeader(slot));
         Command.BookingCommand command = kind == Kind.BUY
                 ? new Command.Buy(id, List.of(lines), workload.createDetails(id, partySize))
-                : new Command.Hold(id, List.of(lines), HOLD_MILLIS);
+                : new Command.Hold(id, List.of(lines), holdMillis);
         return new PlannedCommand(kind, command, slot, areSeatsTaken, nowNanos);
     }
 

@@ -30,11 +30,11 @@ public final class Seller {
     private static final int RELEASE_PERCENT = 4;
     private static final int HOLD_VERSION = 1;
     private static final int MAX_CANCELLATION_DRAW_COUNT = 64;
-    private static final long HOLD_NANOS = WorkloadSettings.HOLD_DURATION.toNanos();
 
     private final Workload workload;
     private final DepartureCatalog catalog;
     private final int sellerIndex;
+    private final long holdDurationNanos;
     private final BookingLedger ledger;
     private final SplittableRandom random;
     private final BookingPlanner planner;
@@ -53,6 +53,7 @@ public final class Seller {
         this.workload = workload;
         this.catalog = workload.getCatalog();
         this.sellerIndex = sellerIndex;
+        this.holdDurationNanos = workload.getSettings().holdDuration().toNanos();
         this.ledger = workload.getLedger(sellerIndex);
         this.random = random;
         this.planner = new BookingPlanner(workload, sellerIndex, random);
@@ -266,7 +267,7 @@ public final class Seller {
 
     private void scheduleExpiry(int slot, long nowNanos) {
         expiringSlots.addInt(slot);
-        expiryNanos.addLong(nowNanos + HOLD_NANOS);
+        expiryNanos.addLong(nowNanos + holdDurationNanos);
     }
 
     private void removeBooking(int slot, boolean areSeatsTaken) {
@@ -277,9 +278,9 @@ public final class Seller {
     }
 
     /** Returns whether a correct system can reject the command for {@code cause}. */
-    private static boolean isPlausible(PlannedCommand planned, Rejection.Cause cause, long nowNanos) {
+    private boolean isPlausible(PlannedCommand planned, Rejection.Cause cause, long nowNanos) {
         // Half of the hold's duration, because log time is corrected when the leader changes.
-        boolean mayHaveExpired = nowNanos - planned.holdNanos() > HOLD_NANOS / 2;
+        boolean mayHaveExpired = nowNanos - planned.holdNanos() > holdDurationNanos / 2;
         boolean isHoldGone = cause == Rejection.Cause.HOLD_EXPIRED || cause == Rejection.Cause.BOOKING_NOT_FOUND;
         boolean isStorageFull = cause == Rejection.Cause.STORAGE_FULL;
         return switch (planned.kind()) {

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param hotTrainShare the share of commands for the timetable's first train, or 0 if that train is like any other
  * @param hotSetPeriod how often the popularity ranks move to other departures, or zero for never
  * @param idLifetime of booking ids and idempotency keys, or zero for opaque ones
+ * @param holdDuration after which a hold expires
  * @param shardIndex which of {@code shardCount} generators this is; each owns some departures and their bookings
  */
 public record WorkloadSettings(
@@ -24,6 +25,7 @@ public record WorkloadSettings(
         double hotTrainShare,
         Duration hotSetPeriod,
         Duration idLifetime,
+        Duration holdDuration,
         int shardIndex,
         int shardCount) {
     public static final long STANDARD_STATE_BYTES = 2_000_000_000L;
@@ -31,7 +33,7 @@ public record WorkloadSettings(
     public static final int STANDARD_DETAILS_BYTES_PER_TICKET = 48;
     public static final double STANDARD_SKEW = 0.99;
     public static final double STANDARD_MULTI_TRAIN_SHARE = 0.1;
-    public static final Duration HOLD_DURATION = Duration.ofSeconds(2);
+    public static final Duration STANDARD_HOLD_DURATION = Duration.ofSeconds(2);
 
     static final int MAX_PARTY_SIZE = 4;
     static final int MAX_LINE_COUNT = 3;
@@ -45,6 +47,7 @@ public record WorkloadSettings(
         checkRange("hotTrainShare", hotTrainShare, 0, 1);
         checkRange(
                 "idLifetimeSeconds", (double) idLifetime.toSeconds(), 0, (int) TimedIds.MAX_LIFETIME.toSeconds() / 2);
+        checkRange("holdMillis", (double) holdDuration.toMillis(), 1, Limits.MAX_HOLD_MILLIS);
         checkRange("shardIndex", shardIndex, 0, shardCount - 1);
     }
 
@@ -57,6 +60,7 @@ public record WorkloadSettings(
                 0,
                 Duration.ZERO,
                 TimedIds.DEFAULT_LIFETIME,
+                STANDARD_HOLD_DURATION,
                 0,
                 1);
     }
@@ -75,7 +79,7 @@ public record WorkloadSettings(
 
     public WorkloadSettings withoutShardsOrHotTrain() {
         return new WorkloadSettings(
-                seed, detailsBytesPerTicket, skew, multiTrainShare, 0, hotSetPeriod, idLifetime, 0, 1);
+                seed, detailsBytesPerTicket, skew, multiTrainShare, 0, hotSetPeriod, idLifetime, holdDuration, 0, 1);
     }
 
     /** Returns when an id that is created at {@code epochNanos} expires, or 0 if ids are opaque. */

@@ -71,8 +71,17 @@ class WorkloadTests {
 
     @Test
     void hotTrainGetsItsShareAlthoughItSellsOut() {
-        WorkloadSettings settings =
-                new WorkloadSettings(1, 48, 0.99, 0.1, 0.5, Duration.ZERO, Duration.ofSeconds(70), 0, 1);
+        WorkloadSettings settings = new WorkloadSettings(
+                1,
+                48,
+                0.99,
+                0.1,
+                0.5,
+                Duration.ZERO,
+                Duration.ofSeconds(70),
+                WorkloadSettings.STANDARD_HOLD_DURATION,
+                0,
+                1);
         try (SimulatedSales sales = new SimulatedSales(settings)) {
             sales.runCommands(100_000);
 
@@ -112,7 +121,17 @@ class WorkloadTests {
         List<Workload> shards = IntStream.range(0, 3)
                 .mapToObj(index -> new Workload(
                         timetable,
-                        new WorkloadSettings(1, 48, 0.99, 0.1, 0.5, Duration.ZERO, Duration.ofSeconds(70), index, 3),
+                        new WorkloadSettings(
+                                1,
+                                48,
+                                0.99,
+                                0.1,
+                                0.5,
+                                Duration.ZERO,
+                                Duration.ofSeconds(70),
+                                WorkloadSettings.STANDARD_HOLD_DURATION,
+                                index,
+                                3),
                         1))
                 .toList();
 
@@ -126,8 +145,17 @@ class WorkloadTests {
 
     @Test
     void hotSetMovesEachPeriod() {
-        WorkloadSettings settings =
-                new WorkloadSettings(1, 48, 0.99, 0.1, 0, Duration.ofNanos(100), Duration.ofSeconds(70), 0, 1);
+        WorkloadSettings settings = new WorkloadSettings(
+                1,
+                48,
+                0.99,
+                0.1,
+                0,
+                Duration.ofNanos(100),
+                Duration.ofSeconds(70),
+                WorkloadSettings.STANDARD_HOLD_DURATION,
+                0,
+                1);
         DepartureCatalog catalog = new DepartureCatalog(GeneratedTimetable.generate("T", 20, settings), settings);
 
         int first = catalog.drawRankedDeparture(new SplittableRandom(1), 0);
@@ -149,8 +177,17 @@ class WorkloadTests {
 
     @Test
     void changedBytesCountALiveBookingWithItsDetailsAndSeatMatrix() {
-        try (SimulatedSales sales = new SimulatedSales(
-                new WorkloadSettings(1, 48, 0.99, 0, 0, Duration.ZERO, Duration.ofSeconds(70), 0, 1))) {
+        try (SimulatedSales sales = new SimulatedSales(new WorkloadSettings(
+                1,
+                48,
+                0.99,
+                0,
+                0,
+                Duration.ZERO,
+                Duration.ofSeconds(70),
+                WorkloadSettings.STANDARD_HOLD_DURATION,
+                0,
+                1))) {
             PlannedCommand planned = sales.runUntil(Kind.PURCHASE);
             LedgerSnapshot snapshot = new LedgerSnapshot(sales.getWorkload());
             assertThat(snapshot.measureChangedBytes()).isZero();

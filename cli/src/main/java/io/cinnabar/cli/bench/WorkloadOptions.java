@@ -63,6 +63,13 @@ final class WorkloadOptions {
             description = "Of the timed booking ids and idempotency keys; 0 for opaque ones.")
     Duration idLifetime = TimedIds.DEFAULT_LIFETIME;
 
+    @Option(
+            names = "--hold-duration",
+            converter = Quantities.Time.class,
+            defaultValue = "2s",
+            description = "The time after which a hold expires.")
+    Duration holdDuration = WorkloadSettings.STANDARD_HOLD_DURATION;
+
     WorkloadSettings createSettings(double defaultHotTrainShare, int shardIndex, int shardCount) {
         return new WorkloadSettings(
                 seed,
@@ -74,6 +81,7 @@ final class WorkloadOptions {
                 hotTrainShare == null ? defaultHotTrainShare : hotTrainShare,
                 hotSetPeriod,
                 idLifetime,
+                holdDuration,
                 shardIndex,
                 shardCount);
     }

@@ -21,8 +21,10 @@ import tools.jackson.databind.json.JsonMapper;
 @Tag("full")
 @Timeout(300)
 class LinkBenchmarksIT {
+    /** A hold outlasts two request timeouts, so no latency lets it expire before its purchase and invalidate the run. */
     private static final String COMMON_ARGUMENTS =
-            " --replicas=3 --workers=1 --trains=100 --state=2MB --rate=500 --threads=1 --warm-up=1s --duration=1s --json";
+            " --replicas=3 --workers=1 --trains=100 --state=2MB --rate=500 --threads=1 --warm-up=1s --duration=1s"
+                    + " --hold-duration=21s --json";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
