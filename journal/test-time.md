@@ -34,3 +34,9 @@ With 32 cores the suite still approached 17 minutes, because a module waits for 
 
 Compiling once and then testing all modules at once was not built. It needs several Maven processes in one tree, and would
 put the tests with real timeouts beside all the others.
+
+## The simulator created a state machine for each partition
+
+A profile of 150 seeds had 31% of its samples in `InventoryStateMachine.create`: the engine built each partition's indexes, and a
+checkpoint listed each partition's details, with a new instance. `StateMachinePool` reuses them. The same seeds took 28 s instead of 37
+(three threads, one run each). The rest of the profile is flat; the largest item is the copy of a disk for the durability check, at 6%.
