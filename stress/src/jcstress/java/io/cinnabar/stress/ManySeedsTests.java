@@ -19,6 +19,6 @@ class ManySeedsTests {
 
         assertThat(report.failures()).isEmpty();
         assertThat(report.seedCount()).isEqualTo(SEED_COUNT);
-        assertThat(report.counters().listZeroCounters()).isEmpty();
+        assertThat(report.counters().listZeroCounters(/* hasUpgrade= */ false)).isEmpty();
     }
 }

@@ -28,9 +28,6 @@ final class SimulateCommand implements Callable<Integer> {
     /** A smaller set may lack a rare fault by chance. */
     private static final int MIN_SEEDS_FOR_COVERAGE = 200;
 
-    /** A simulation with an upgrade has no readers. */
-    private static final List<Counter> READER_COUNTERS = List.of(Counter.READS_OF_READERS, Counter.READER_FAULTS);
-
     @Spec
     @SuppressWarnings("NullAway.Init")
     private CommandSpec spec;
@@ -87,9 +84,7 @@ final class SimulateCommand implements Callable<Integer> {
         }
         List<Counter> zeroCounters = report.seedCount() < MIN_SEEDS_FOR_COVERAGE
                 ? List.of()
-                : report.counters().listZeroCounters().stream()
-                        .filter(counter -> !(hasUpgrade && READER_COUNTERS.contains(counter)))
-                        .toList();
+                : report.counters().listZeroCounters(hasUpgrade);
         if (!zeroCounters.isEmpty()) {
             output.println("FAILED: no seed had " + zeroCounters);
         }

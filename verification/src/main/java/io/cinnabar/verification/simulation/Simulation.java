@@ -3,6 +3,7 @@ package io.cinnabar.verification.simulation;
 import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.check.Counters;
+import io.cinnabar.verification.simulation.check.Feature;
 import io.cinnabar.verification.simulation.check.Invariant;
 import io.cinnabar.verification.simulation.check.Violation;
 import io.cinnabar.verification.simulation.client.ProgressChecker;
@@ -33,12 +34,6 @@ public final class Simulation {
     private static final int SITES_SEED_PERIOD = 4;
 
     private static final int TIMED_IDS_SEED_PERIOD = 3;
-
-    /** One seed in this many has readers, unless it has an upgrade. */
-    private static final int READERS_SEED_PERIOD = 5;
-
-    /** In one seed of this many the membership changes, unless it has an upgrade. */
-    private static final int MEMBERSHIP_SEED_PERIOD = 7;
 
     private static final int MAX_READER_COUNT = 9;
 
@@ -83,8 +78,8 @@ public final class Simulation {
                     cluster,
                     hasUpgrade,
                     seed % TIMED_IDS_SEED_PERIOD == 0,
-                    !hasUpgrade && seed % READERS_SEED_PERIOD == 2,
-                    !hasUpgrade && seed % MEMBERSHIP_SEED_PERIOD == 5);
+                    Feature.READERS.isEnabled(seed, hasUpgrade),
+                    Feature.MEMBERSHIP_CHANGES.isEnabled(seed, hasUpgrade));
         } catch (Violation e) {
             violation = e;
         } catch (RuntimeException e) {

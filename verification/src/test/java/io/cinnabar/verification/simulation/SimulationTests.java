@@ -23,7 +23,7 @@ class SimulationTests {
 
         assertThat(report.failures()).isEmpty();
         assertThat(report.seedCount()).isEqualTo(300);
-        assertThat(report.counters().listZeroCounters()).isEmpty();
+        assertThat(report.counters().listZeroCounters(/* hasUpgrade= */ false)).isEmpty();
     }
 
     @Test

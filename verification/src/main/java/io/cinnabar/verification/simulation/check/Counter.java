@@ -1,5 +1,7 @@
 package io.cinnabar.verification.simulation.check;
 
+import org.jspecify.annotations.Nullable;
+
 /** An event that must occur over a set of seeds, or else the set did not test what it claims to. */
 public enum Counter {
     STEPS,
@@ -41,11 +43,11 @@ public enum Counter {
     CLOSED_GAPS,
     REPAIRS,
     PURGES,
-    READS_OF_READERS,
-    READER_FAULTS,
-    MEMBERSHIP_CHANGES,
-    JOINT_ELECTIONS,
-    JOINT_PHASES_BESIDE_GAP,
+    READS_OF_READERS(Feature.READERS),
+    READER_FAULTS(Feature.READERS),
+    MEMBERSHIP_CHANGES(Feature.MEMBERSHIP_CHANGES),
+    JOINT_ELECTIONS(Feature.MEMBERSHIP_CHANGES),
+    JOINT_PHASES_BESIDE_GAP(Feature.MEMBERSHIP_CHANGES),
     LOST_MESSAGES,
     DELAYED_MESSAGES,
     DUPLICATED_MESSAGES,
@@ -73,5 +75,19 @@ public enum Counter {
     IN_PLACE_RESTORES,
     BLOCK_ROLLBACKS,
     DIVERGENCES,
-    CLOCK_JUMPS
+    CLOCK_JUMPS;
+
+    private final @Nullable Feature requiredFeature;
+
+    Counter() {
+        this(null);
+    }
+
+    Counter(@Nullable Feature requiredFeature) {
+        this.requiredFeature = requiredFeature;
+    }
+
+    boolean canOccur(boolean hasUpgrade) {
+        return requiredFeature == null || requiredFeature.isEnabledForAnySeed(hasUpgrade);
+    }
 }

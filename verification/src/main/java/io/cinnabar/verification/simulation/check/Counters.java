@@ -23,9 +23,10 @@ public final class Counters {
         return values[counter.ordinal()];
     }
 
-    public List<Counter> listZeroCounters() {
+    /** Omits the counters of a {@link Feature} that no seed with {@code hasUpgrade} enables. */
+    public List<Counter> listZeroCounters(boolean hasUpgrade) {
         return Arrays.stream(Counter.values())
-                .filter(counter -> get(counter) == 0)
+                .filter(counter -> get(counter) == 0 && counter.canOccur(hasUpgrade))
                 .toList();
     }
 }
