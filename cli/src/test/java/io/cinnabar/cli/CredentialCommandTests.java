@@ -61,7 +61,8 @@ class CredentialCommandTests {
                     moved.resolve("security/tokens"),
                     StandardCopyOption.REPLACE_EXISTING);
 
-            assertThat(revokeToken("admin", "60s").assertExitCode(0).out()).contains("every replica refuses it");
+            assertThat(revokeToken("admin", "60s").assertExitCode(0).out())
+                    .contains("every replica and reader refuses it");
             assertThat(Invocation.run("status", "--client", clientFile.toString())
                             .assertExitCode(ExitCodes.NOT_APPLIED)
                             .err())

@@ -11,12 +11,12 @@ import picocli.CommandLine.Parameters;
 /** {@code cinnabar certificate}. */
 @Command(
         name = "certificate",
-        description = "Reissues replicas' certificates, or turns TLS on.",
+        description = "Reissues the certificates of replicas and readers, or turns TLS on.",
         subcommands = {CertificateCommand.Reissue.class, CertificateCommand.EnableTls.class})
 public final class CertificateCommand {
     @Command(
             name = "reissue",
-            description = "Gives replicas new keys and certificates, which they load without a restart.")
+            description = "Gives replicas or readers new keys and certificates, which they load without a restart.")
     static final class Reissue extends CredentialCommand {
         @Parameters(
                 index = "1..*",
@@ -46,7 +46,8 @@ public final class CertificateCommand {
         @Override
         void run(CredentialIssuer issuer, PrintWriter out) throws IOException {
             issuer.enableTls();
-            out.println("Created a CA, certificates and tokens. " + COPY_REMINDER + " Then restart all replicas.");
+            out.println("Created a CA, certificates and tokens. " + COPY_REMINDER
+                    + " Then restart all replicas and readers.");
         }
     }
 }

@@ -13,7 +13,8 @@ import picocli.CommandLine.Spec;
 
 /** A command that works on the directory that {@code cinnabar format} created. */
 abstract class CredentialCommand implements Callable<Integer> {
-    static final String COPY_REMINDER = "Copy replica-N/security/ to each replica that runs from another directory.";
+    static final String COPY_REMINDER =
+            "Copy replica-N/security/ or reader-N/security/ to each replica or reader that runs from another directory.";
 
     @Spec
     CommandSpec spec;

@@ -116,7 +116,7 @@ public final class TokenCommand {
 
     @Command(
             name = "revoke",
-            description = "Removes a token, and succeeds once every replica confirms that it refuses it.")
+            description = "Removes a token, and succeeds once every replica and reader confirms that it refuses it.")
     static final class Revoke extends CredentialCommand {
         @Parameters(index = "1", paramLabel = "NAME", description = "The token's name.")
         String name;
@@ -126,7 +126,7 @@ public final class TokenCommand {
                 paramLabel = "DURATION",
                 defaultValue = "10s",
                 converter = DurationConverter.class,
-                description = "How long to wait for the replicas.")
+                description = "How long to wait for the replicas and readers.")
         Duration timeout;
 
         private List<TokenEntry> revoked = List.of();
@@ -151,10 +151,10 @@ public final class TokenCommand {
                                 checker.getAddress(replicaId),
                                 problem)));
                 throw new IOException(message
-                        + "Copy %s to each of these, start it if it is down, and repeat this command."
+                        + "Copy %s to security/ of each of these replicas or readers, start it if it is down, and repeat this command."
                                 .formatted(directory.resolve("replica-N/security/tokens")));
             }
-            out.printf("Revoked token %s: every replica refuses it.%n", name);
+            out.printf("Revoked token %s: every replica and reader refuses it.%n", name);
         }
     }
 
