@@ -189,7 +189,7 @@ replicas, 50 seeds each, `ElectionTests`). Every run took one election.
 | `latency --interface http --threads 8 --duration 20s`, one machine, one run each | p99 of 31 ms at 60,000/s and 104 ms at 80,000/s; 120,000/s overloads it | 50 ms at 200,000/s, [missed](http-peak.md) |
 | `rejoin --interface http --threads 8 --rate 60k --outage 20s`, one run | Serves after 6.8 s; worst second 84% | 10 s at 200,000/s, not run at that rate |
 | `retention --engines 4`: a billion commands and 62 million retries | The state stays at 433 MB from day 108 to day 180; no retry applies twice | Met |
-| The standard workload on the engine alone, at a fortieth of its size and rate: growth in minutes 20 to 30 | 0.16 bytes for each command, [falling with time](timed-ids.md#what-still-grows) | 0.1, missed |
+| The standard workload on the engine alone, at a fortieth of its size and rate: growth in minutes 20 to 30 | 0.16 bytes for each command, [falling with time](timed-ids.md#results) | 0.1, missed |
 
 ## Execution
 

@@ -10,7 +10,7 @@ waited for that and for a backlog of 128 MiB. A checkpoint that scanned for garb
 **Fix:** Both stages free room in steps of 4 MiB, the backlog is at most four windows, and the details get long writes while they are behind.
 The scan is a task of its own. [Resent payloads](resent-payloads-slow-the-disk.md) made the stalls longer.
 
-**Open:** Sales still slow down to what the disk sustains; see [performance](../../docs/performance.md#what-the-fixes-of-020-cost).
+**Open:** Sales still slow down to what the disk sustains; see [what the fixes cost](../cost-of-fixes.md).
 
 **Test:** `DetailsPipelineTests.capacityReturnsBeforeTheWholeBacklogIsStored`, `FileDetailsStoreTests.appendAtTheLimitWaitsForOnlyOneBuffer`
 and `CheckpointerTests.slowStepPausesTheCheckpoint`.

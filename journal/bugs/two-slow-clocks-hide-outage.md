@@ -12,4 +12,4 @@ the guarantee allows, a running cluster would step forward, which retires depart
 
 **Tests.** `LogTimeTests.clockThatIsBehindTheLogDoesNotHelpSlowOnesToHideAnOutage` fails without the fix, for 5 and 7 replicas. Its counterpart shows that fast clocks step nothing.
 
-**Cost.** That wait, at most 5 s, now also occurs in this case. A deciding replica that returns after it is [the known limit](../../README.md#known-issues) of slow clocks.
+**Cost.** That wait, at most 5 s, now also occurs in this case. A deciding replica that returns after it is [the known limit](../../docs/guarantees.md#outside-the-fault-model) of slow clocks.

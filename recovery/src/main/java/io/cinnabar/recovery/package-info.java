@@ -54,5 +54,17 @@
  *       of it. The need for it survives a restart, and meanwhile the replica offers its peers neither log nor state.
  *       Without a leader, it waits for a peer whose state loses none of the local log's entries.
  * </ul>
+ *
+ * <h2>Start and routes</h2>
+ *
+ * <p>A rejoin starts with the process, when the leader's in-memory tail of the log no longer reaches the replica, when
+ * there is no leader and a peer has committed more, and when the replica finds its state damaged. It first asks the
+ * peers what they have. If none answers, it starts from its own checkpoint and log. It reads that checkpoint from the
+ * start of the process, while it connects.
+ *
+ * <p>A replay closes a gap by a checkpoint of its own, once it has executed the gap. A transfer closes it by storing
+ * the snapshot, or a later state. The missing state is what a transfer would move: the lines that changed since the
+ * local checkpoint, and the live details stored since. The entries from before a skip stay readable until the process
+ * ends, so a replay pulls only the missed ones.
  */
 package io.cinnabar.recovery;

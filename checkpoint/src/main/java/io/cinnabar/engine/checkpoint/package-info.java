@@ -80,5 +80,27 @@
  * <p>Opening reads only the manifest. Eight tasks then load one image each at a time and verify its hash: first those
  * that a read waits for, then those that a command waits for, then the rest. No details are loaded. The first read
  * from a run loads its index, and each read takes 8 KiB from the page cache, on a background thread.
+ *
+ * <h2>Full disks and failures</h2>
+ *
+ * <p>A replica measures its free space four times a second, and counts a free inode as 32 MiB. When a checkpoint or a
+ * start does not fit, it first compacts the stored checkpoint. When a transfer does not fit, a replica with a gap gives
+ * up its old checkpoint. Saved progress, and a checkpoint that is still being loaded, keep their files.
+ *
+ * <ul>
+ *   <li>A write or sync of a data file fails, or would leave the log under 128 MiB of free space: The checkpoint is
+ *       abandoned and its lines are deleted. The previous one remains, and new details stay in memory.
+ *   <li>The rename or a directory sync fails: The process stops. Either checkpoint is complete at the next start.
+ *   <li>A data file exists but cannot be opened: The process stops. This is not damage.
+ *   <li>No run covers an id that an image refers to: The replica is stale, as with damaged lines. Its files and log
+ *       stay until it has fetched a state.
+ *   <li>A file of details is damaged: Its intact records are copied, and the others are fetched by id.
+ * </ul>
+ *
+ * <p>A read is repeated at once. A second failure marks the file until a later read of the same bytes succeeds.
+ *
+ * <p>Requests for unreadable details fail, and clients turn to another replica; after 10 s the file is repaired like a
+ * damaged one. Lines or log that a start needs are transferred, or read again after 1.5 s if no peer supplies them. A
+ * checkpoint replaces those that a scrub cannot read.
  */
 package io.cinnabar.engine.checkpoint;

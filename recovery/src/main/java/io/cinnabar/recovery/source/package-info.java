@@ -10,5 +10,9 @@
  *
  * <p>A source also ends its oldest lease, and logs why, once the saved overwritten lines exceed both 2 GiB and half of
  * the images, or exceed a quarter of the images and take the replica beyond {@code state-memory-bytes}.
+ *
+ * <p>A source yields to its own sales while its commit latency is high. If nothing commits at all it does not yield,
+ * since the majority may be waiting for this rejoin. Afterwards it logs the bytes that it served and how long it
+ * yielded.
  */
 package io.cinnabar.recovery.source;

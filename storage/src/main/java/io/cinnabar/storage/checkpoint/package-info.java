@@ -29,5 +29,16 @@
  *   <li>Locator, in place of a record's details: i32 offset among the payload bytes of the log file's sectors, i32
  *       length, i32 CRC-32C. After the offset -1, the details follow.
  * </ul>
+ *
+ * <h2>Terms and markers</h2>
+ *
+ * <p>An image is stored as a chain: the whole image, then the lines that changed before each later checkpoint. A chunk
+ * is up to 1 MiB of either. Details are stored in runs of about 4 MiB that are sorted by id.
+ *
+ * <ul>
+ *   <li>{@code checkpoint.verify}: Empty. Details were not found, the directory is a copy, or a vote was forced, so the
+ *       next start verifies every byte and drops {@code checkpoint.partial}.
+ *   <li>{@code checkpoint-ID.details.damaged}: Empty. A read found damage, so the next start verifies that file.
+ * </ul>
  */
 package io.cinnabar.storage.checkpoint;
