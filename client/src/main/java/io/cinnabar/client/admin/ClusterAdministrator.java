@@ -1,6 +1,7 @@
 package io.cinnabar.client.admin;
 
 import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.CinnabarException;
 import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.MembershipStatus;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -74,7 +76,6 @@ public final class ClusterAdministrator {
     }
 
     public List<MemberStatus> getStatuses() {
-
         List<CompletableFuture<MemberStatus>> replies = new ArrayList<>();
         for (Map.Entry<Integer, String> member : client.getMembersById().join().entrySet()) {
             int replicaId = member.getKey();
@@ -90,9 +91,24 @@ public final class ClusterAdministrator {
         return replies.stream().map(CompletableFuture::join).toList();
     }
 
-    /** Returns the first statuses for which {@link #isHealthy} holds, or the last ones at the timeout. */
+    /**
+     * Returns the first statuses for which {@link #isHealthy} holds, or the last ones at the timeout. Throws the client's
+     * failure if no replica has answered by then.
+     */
     public List<MemberStatus> waitUntilHealthy() throws InterruptedException {
-        return pollUntil(ClusterAdministrator::isHealthy);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            try {
+                return pollUntil(ClusterAdministrator::isHealthy, deadlineNanos);
+            } catch (CompletionException e) {
+                // While every replica is down, the request for the members ends at the client's request timeout.
+                boolean isUnanswered = e.getCause() instanceof CinnabarException failure
+                        && failure.getReason() == CinnabarException.Reason.TIMEOUT;
+                if (!isUnanswered || System.nanoTime() - deadlineNanos >= 0) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** Returns whether there is a leader, no change of membership is in progress, and every replica is {@linkplain ReplicaStatus#isReady ready}. */

@@ -3,12 +3,17 @@ package io.cinnabar.client.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.ClientSettings;
 import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus.Role;
 import io.cinnabar.protocol.admin.SalesState;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +40,22 @@ class ClusterAdministratorTests {
         assertThatThrownBy(() -> ClusterAdministrator.chooseFinalVersion(
                         List.of(running, createUpgradedMember(2, SalesState.DISK_FULL))))
                 .hasMessageContaining("DISK_FULL");
+    }
+
+    @Test
+    void waitForHealthOutlastsTheRequestTimeoutWhileNoReplicaAnswers() throws Exception {
+        Duration waitTimeout = Duration.ofSeconds(2);
+        try (ServerSocket silentReplica = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                CinnabarClient client = CinnabarClient.connect(ClientSettings.builder()
+                        .addresses(List.of("127.0.0.1:" + silentReplica.getLocalPort()))
+                        .requestTimeout(Duration.ofMillis(100))
+                        .build())) {
+            long startNanos = System.nanoTime();
+            assertThatThrownBy(new ClusterAdministrator(client, waitTimeout)::waitUntilHealthy)
+                    .cause()
+                    .hasMessageContaining("TIMEOUT");
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(waitTimeout);
+        }
     }
 
     private static MemberStatus createUpgradedMember(int replicaId, SalesState sales) {
