@@ -83,4 +83,17 @@ class OperationCoverageTests {
                     .isTrue();
         }
     }
+
+    @ParameterizedTest
+    @EnumSource
+    void manualNamesTheSubcommandAndTheRoute(Opcode opcode) throws IOException {
+        Exposure exposure = getExposure(opcode);
+
+        assertThat(Files.readString(Path.of("../docs/cli.md")))
+                .containsPattern("`(cinnabar )?%s[ `]".formatted(exposure.subcommand()));
+        if (exposure.path() != null && !exposure.path().endsWith("}")) {
+            String lastSegment = exposure.path().substring(exposure.path().lastIndexOf('/'));
+            assertThat(Files.readString(Path.of("../docs/http.md"))).containsPattern(lastSegment + "[`?]");
+        }
+    }
 }

@@ -189,6 +189,19 @@ final class RandomTraffic {
             case 3 ->
                 new Query.GetManifest(
                         chooseDeparture(), random.nextBoolean() ? null : createId(), 5, random.nextBoolean());
+            default -> createRareQuery();
+        };
+    }
+
+    private Query<?> createRareQuery() {
+        return switch (random.nextInt(8)) {
+            case 0 -> new Query.GetSellerBooking(chooseReference(), "shop");
+            case 1 -> new Query.GetTripStates(List.of(createRange(), createRange()));
+            case 2 -> new Query.GetTimeZones();
+            case 3 -> new Query.GetQuotas(chooseDeparture());
+            case 4 -> new Query.GetTaggedDeparture(chooseDeparture());
+            case 5 -> new Query.GetImportRecord(random.nextBoolean() ? null : chooseDeparture());
+            case 6 -> new Query.GetSummaries(DEPARTURES.subList(random.nextInt(DEPARTURES.size()), DEPARTURES.size()));
             default -> new Query.GetDeparture(chooseDeparture());
         };
     }

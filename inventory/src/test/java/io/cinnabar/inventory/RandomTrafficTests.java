@@ -25,6 +25,7 @@ import io.cinnabar.protocol.inventory.SeatMap;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +40,7 @@ class RandomTrafficTests {
     void sweepsAndRestartsChangeNoReplyAndSeatMapsMatchManifests(long seed) {
         RandomTraffic traffic = new RandomTraffic(seed);
         Set<Opcode> acceptedOpcodes = EnumSet.noneOf(Opcode.class);
+        Set<Class<?>> queryClasses = new HashSet<>();
         try (InventoryHarness swept = new InventoryHarness();
                 InventoryHarness unswept = new InventoryHarness()) {
             for (int step = 0; step < 30_000; step++) {
@@ -47,9 +49,10 @@ class RandomTrafficTests {
                 Result<?> result = swept.execute(command);
                 assertThat(unswept.execute(command)).isEqualTo(result);
                 Query<?> query = traffic.createQuery();
-                Result<?> queryResult = swept.execute(query);
-                assertThat(unswept.execute(query)).isEqualTo(queryResult);
-                traffic.recordResult(queryResult);
+                byte[] queryReply = swept.executeEncoded(swept.encode(query), false);
+                assertThat(unswept.executeEncoded(unswept.encode(query), false)).isEqualTo(queryReply);
+                queryClasses.add(query.getClass());
+                traffic.recordResult(InventoryHarness.decode(query, queryReply));
                 traffic.recordResult(result);
                 if (result.isAccepted()) {
                     acceptedOpcodes.add(command.getOpcode());
@@ -66,6 +69,7 @@ class RandomTrafficTests {
         assertThat(acceptedOpcodes)
                 .containsExactlyElementsOf(
                         Arrays.stream(Opcode.values()).filter(Opcode::isCommand).toList());
+        assertThat(queryClasses).containsExactlyInAnyOrder(Query.class.getPermittedSubclasses());
     }
 
     @ParameterizedTest
