@@ -420,6 +420,7 @@ final class RaftContext {
     void startPreVote(boolean isTransfer) {
         if (isVoter(replicaId)
                 && guard.getVotingState().isVoting()
+                && !guard.needsLeaderWithData()
                 && !isCatchingUp
                 && !isLogStalled()
                 && getNowMillis() >= earliestCampaignMillis) {

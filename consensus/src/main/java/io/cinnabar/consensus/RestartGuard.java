@@ -95,6 +95,16 @@ final class RestartGuard {
             case FORCED -> pendingClaim = ClaimKind.TAKE_OVER;
             default -> needsTakeOver = true;
         }
+        if (needsLeaderWithData()) {
+            LOGGER.warn(
+                    "replicaId={} is forced with an empty log, so it votes but does not campaign; if no replica has data, restore a backup or format a new cluster",
+                    context.replicaId);
+        }
+    }
+
+    /** A forced empty disk knows only the formatted voters, whose majority need not include any disk with data. */
+    boolean needsLeaderWithData() {
+        return metadata.getDiskState() == DiskState.FORCED && context.log.getLastIndex() == 0 && !context.isAlone();
     }
 
     VotingState getVotingState() {

@@ -137,7 +137,8 @@
  * {@code successor.pml} check this.
  *
  * <p>A forced start verifies its checkpoint and its log. If they yield no state, the replica votes and stays forced,
- * and no peer skips because of it, until a transfer has supplied one.
+ * and no peer skips because of it, until a transfer has supplied one. With an empty log it does not campaign, unless it
+ * is the only replica, so the leader is a disk that has stored a membership.
  *
  * <h2>One process for each replica id</h2>
  *

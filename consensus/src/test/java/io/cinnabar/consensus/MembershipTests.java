@@ -50,6 +50,28 @@ class MembershipTests {
     }
 
     @Test
+    void forcedEmptyDisksFormNoQuorumOfTheFormerVoters() {
+        startCluster(3);
+        cluster.addReplica();
+        TestReplica survivor = cluster.addReplica();
+        changeVoters(ReplicaSet.createRange(5));
+        long index = cluster.commit(leader);
+        cluster.run(500);
+        cluster.replicas.forEach(cluster::kill);
+
+        for (TestReplica replica : List.of(getReplica(1), getReplica(2))) {
+            cluster.restart(replica, cluster.forceVoting(replica, new TestDisk()));
+        }
+        cluster.restart(getReplica(3), new TestDisk());
+        cluster.run(5_000);
+        assertThat(cluster.getLeader()).isNull();
+
+        cluster.restart(survivor);
+        assertThat(cluster.waitUntilStable()).isSameAs(survivor);
+        assertThat(cluster.commit(survivor)).isGreaterThan(index);
+    }
+
+    @Test
     void learnersCountInNoQuorum() {
         startCluster(3);
         cluster.addReplica();
