@@ -40,7 +40,7 @@ either case, and is already in the log.
 - A replica that skipped entries fetches backward from the end of its gap. What it holds is then one range, whose
   definitions are all present, and it stops where the peers' retention does.
 - Meanwhile it asks peers for its clients. A redirect would not work behind a load balancer.
-- On a full disk the feed drops its oldest files. Holding back sales for a consumer was rejected.
+- On a full disk the feed drops its oldest files, and [never its newest events](bugs/full-disk-events.md). Holding back sales for a consumer was rejected.
 
 ## What went wrong
 

@@ -24,7 +24,6 @@ only by such a checkpoint, so any intact majority has each event or can replay i
 | Count a file that is unreadable at the start as a loss | Read errors hit majorities, and then no replica could decide that the entries before an upgrade have no events. |
 
 **Cost.** A log that can neither skip nor continue, as without a leader, votes only after the transfer, and so after that fetch.
-A disk that is full stores its checkpoint without the events, as it drops old ones.
 
 **Tests.** `FeedScenarioTests`: `eventsSurviveTheLossOfTheOnlySourceOnceTwoTransfersAreStored`,
 `aTransferYieldsToAReplayIfItsSourceHasLostTheEvents` and `aReplacedDiskIsNotCompleteWhileAnUnreachableReplicaMayHaveItsEvents`.

@@ -153,7 +153,7 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
     }
 
     private @Nullable String findWarning() {
-        if (writer.isDiskFull()) {
+        if (writer.isDiskFull() || (gaps.isDiskFull() && !gaps.isComplete())) {
             return "Its disk has no space for the events of the change feed.";
         }
         return retention.hasYielded()

@@ -6,9 +6,6 @@ import io.cinnabar.protocol.events.EventBlockBuilder;
 import io.cinnabar.protocol.events.EventCursor;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Turns applied entries into blocks, and appends them. One background task at a time uses it. */
 final class EntryEncoder {
@@ -19,12 +16,9 @@ final class EntryEncoder {
         }
     }
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(EntryEncoder.class);
-
     private final EventFiles files;
     private final FeedSettings settings;
     private final BlockAppender appender;
-    private final AtomicLong droppedBytes;
 
     /** Is empty after each task, unless the disk is full. */
     private final ArrayDeque<EventBlock> unwrittenBlocks = new ArrayDeque<>();
@@ -37,12 +31,11 @@ final class EntryEncoder {
     EntryEncoder(FeedContext context) {
         files = context.files;
         settings = context.settings;
-        droppedBytes = context.droppedBytes;
         appender = new BlockAppender(context);
     }
 
-    /** Writes the blocks that a full disk has refused and then {@code entries}. Returns false if the disk is full. */
-    boolean writeEntries(List<AppliedEntry> entries) {
+    /** Writes the blocks that a full disk has refused and then {@code entries}. Returns the bytes that it still refuses. */
+    long writeEntries(List<AppliedEntry> entries) {
         EventCursor storedEnd = EventCursor.ORIGIN;
         for (AppliedEntry entry : entries) {
             if (!entry.events().isRecorded()) {
@@ -91,17 +84,10 @@ final class EntryEncoder {
         }
     }
 
-    private boolean appendBlocks() {
+    private long appendBlocks() {
         while (!unwrittenBlocks.isEmpty() && appender.tryAppend(unwrittenBlocks.getFirst())) {
             unwrittenBytes -= unwrittenBlocks.removeFirst().getEncodedLength();
         }
-        boolean isWritten = unwrittenBlocks.isEmpty();
-        while (unwrittenBytes > settings.maxQueuedBytes()) {
-            EventBlock dropped = unwrittenBlocks.removeFirst();
-            unwrittenBytes -= dropped.getEncodedLength();
-            droppedBytes.addAndGet(dropped.getEncodedLength());
-            LOGGER.error("the disk is full, so the events up to cursor={} are left to the peers", dropped.getEnd());
-        }
-        return isWritten;
+        return unwrittenBytes;
     }
 }

@@ -44,6 +44,7 @@ final class EventFile {
     private String name;
     private long syncedBytes;
     private boolean isDeleted;
+    private boolean hasUnreadableTail;
 
     private EventFile(
             FileSystem fileSystem,
@@ -96,6 +97,7 @@ final class EventFile {
                 file.syncedBytes = file.byteCount;
             } else {
                 file.scanBlocks();
+                file.hasUnreadableTail = file.byteCount < file.handle.getSize();
             }
             return file;
         } catch (StorageException e) {
@@ -122,6 +124,11 @@ final class EventFile {
 
     boolean isSealed() {
         return isSealed;
+    }
+
+    /** Returns whether the file was opened unsealed, with a torn or damaged record at {@link #getEnd}. */
+    boolean hasUnreadableTail() {
+        return hasUnreadableTail;
     }
 
     /** Returns whether the file has what directly follows {@code cursor}. */

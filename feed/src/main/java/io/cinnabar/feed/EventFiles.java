@@ -29,8 +29,12 @@ final class EventFiles {
         this.fileSystem = fileSystem;
     }
 
-    /** Opens the existing files, with I/O. One that is unreadable is left for the next start. */
-    void load() {
+    /**
+     * Opens the existing files, with I/O. One that is unreadable is left for the next start.
+     *
+     * @param checkpointIndex no replay emits the events up to it, and those that this replica emitted were synced before it
+     */
+    void load(long checkpointIndex) {
         for (String name : fileSystem.listFiles()) {
             long id = EventFile.parseId(name);
             lastId.accumulateAndGet(id, Math::max);
@@ -40,6 +44,18 @@ final class EventFiles {
                 }
             } catch (StorageException e) {
                 LOGGER.error("the events of file={} will be fetched from the peers: {}", name, e.getMessage());
+                recordDamage();
+            }
+        }
+        EventCursor checkpointEnd = EventCursor.createAfterEntry(checkpointIndex, /* logTime= */ 0);
+        for (EventFile file : files) {
+            // A torn page of a fetch is indistinguishable, and is fetched again in either case.
+            if (file.hasUnreadableTail() && findContiguousEnd(file.getEnd()).isBefore(checkpointEnd)) {
+                LOGGER.error(
+                        "the events after cursor={} are unreadable and precede checkpointIndex={}, so they will be"
+                                + " fetched from the peers",
+                        file.getEnd(),
+                        checkpointIndex);
                 recordDamage();
             }
         }

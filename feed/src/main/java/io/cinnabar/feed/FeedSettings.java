@@ -18,7 +18,13 @@ public record FeedSettings(long retentionMillis, long retentionBytes, int blockB
             /* maxQueuedBytes= */ 64L << 20);
 
     private static final int FILE_COUNT = 128;
-    private static final long MAX_FILE_BYTES = 1 << 30;
+
+    /**
+     * The files that a full disk retains and the next one then fit into the 128 MiB that checkpoints and the log leave free,
+     * so the events that a checkpoint waits for do not wait for the space that it would free.
+     */
+    private static final long MAX_FILE_BYTES = 32 << 20;
+
     private static final int MIN_RETAINED_FILE_COUNT = 2;
     private static final int MIN_BLOCK_COUNT = 16;
 

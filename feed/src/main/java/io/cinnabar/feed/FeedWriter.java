@@ -33,12 +33,15 @@ final class FeedWriter {
     private EventCursor appendedCursor = EventCursor.ORIGIN;
     private long queuedBytes;
     private long writingBytes;
+
+    /** The blocks that a full disk has refused, and that the next write repeats. */
+    private long refusedBytes;
+
     private long unsyncedBytes;
     private long writeNanos;
     private boolean isLoaded;
     private boolean isWriting;
     private boolean isSyncing;
-    private boolean isDiskFull;
     private boolean isDiverged;
     private boolean isDiscardDue;
 
@@ -61,9 +64,10 @@ final class FeedWriter {
 
     /** Opens the files in the background. Nothing is written or read before that ends. */
     void startLoading() {
+        long checkpointIndex = context.replica.getCheckpointIndex();
         context.runInBackground(
                 () -> {
-                    context.files.load();
+                    context.files.load(checkpointIndex);
                     if (CheckpointStore.isDiverged(context.environment.fileSystem())) {
                         encoder.discardEvents();
                     }
@@ -85,11 +89,11 @@ final class FeedWriter {
     }
 
     boolean isDiskFull() {
-        return isDiskFull;
+        return refusedBytes > 0;
     }
 
     boolean hasCapacity() {
-        return queuedBytes + writingBytes < context.settings.maxQueuedBytes();
+        return queuedBytes + writingBytes + refusedBytes < context.settings.maxQueuedBytes();
     }
 
     void startAt(EventCursor cursor, Runnable newProgressListener) {
@@ -135,11 +139,11 @@ final class FeedWriter {
         startTasks();
     }
 
-    /** A full disk counts as durable, because only a checkpoint can free space. */
+    /** Returns whether the events up to {@code index} are synced. A full disk delays that, as it does a checkpoint. */
     boolean requestDurability(long index) {
         demandedDurableIndex = Math.max(demandedDurableIndex, index);
         requestWrite(index);
-        return index <= durableIndex || isDiskFull || generation == divergedGeneration;
+        return index <= durableIndex || generation == divergedGeneration;
     }
 
     /** Returns whether the events that the current engine has emitted up to {@code index} are synced. */
@@ -175,7 +179,7 @@ final class FeedWriter {
         if (generation == 0 || generation == divergedGeneration) {
             return false;
         }
-        if (isDiskFull) {
+        if (isDiskFull()) {
             return context.environment.getNanos() - writeNanos >= FULL_DISK_RETRY_NANOS;
         }
         EventCursor written = context.writtenCursor;
@@ -204,13 +208,13 @@ final class FeedWriter {
                     context.files.deleteOtherHistory(end);
                     return encoder.writeEntries(entries);
                 },
-                isWritten -> {
+                unwrittenBytes -> {
                     isWriting = false;
-                    isDiskFull = !isWritten;
+                    refusedBytes = unwrittenBytes;
                     isDiverged &= isDiscardDue;
                     unsyncedBytes += writingBytes;
                     writingBytes = 0;
-                    if (isWritten && writeGeneration == generation && generation != divergedGeneration) {
+                    if (!isDiskFull() && writeGeneration == generation && generation != divergedGeneration) {
                         context.writtenCursor = end;
                     }
                     startTasks();

@@ -89,14 +89,9 @@ final class TransferGuard {
         long nowNanos = context.environment.getNanos();
         waitStartNanos = isTransferWaiting ? waitStartNanos : nowNanos;
         isTransferWaiting = true;
-        if (Math.min(nowNanos - waitStartNanos, nowNanos - gaps.getProgressNanos()) < FETCH_TIMEOUT_NANOS) {
-            return TransferDurability.PENDING;
-        }
-        if (canReplay) {
-            return TransferDurability.NEEDS_REPLAY;
-        }
-        // Only the checkpoint can free space.
-        return writer.isDiskFull() || gaps.isDiskFull() ? TransferDurability.DURABLE : TransferDurability.PENDING;
+        boolean isFetchStalled =
+                Math.min(nowNanos - waitStartNanos, nowNanos - gaps.getProgressNanos()) >= FETCH_TIMEOUT_NANOS;
+        return isFetchStalled && canReplay ? TransferDurability.NEEDS_REPLAY : TransferDurability.PENDING;
     }
 
     /** A stale disk counts as lost until it is complete, and an earlier format has no events. */

@@ -3,24 +3,30 @@ package io.cinnabar.verification.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.protocol.SoftwareVersion;
+import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.events.EventCursor;
 import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.protocol.events.EventReadResult;
 import io.cinnabar.protocol.events.EventReadResult.Status;
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.InventoryEvent;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.client.ProgressChecker;
 import io.cinnabar.verification.simulation.client.SimulatedConsumer;
+import io.cinnabar.verification.simulation.client.Workload;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.fault.Divergence;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The change feed loses no event while a minority of the disks is lost, and says so when it has none. */
 class FeedScenarioTests {
     private static final String FILE_PATTERN = "events_.*";
+    private static final int MIN_FREE_KIB = 128;
 
     @ForEachClusterSize
     void everyDiskIsReplacedInTurn(int replicaCount) {
@@ -84,6 +90,71 @@ class FeedScenarioTests {
 
             scenario.checkProgress();
             checkWholeFeed(scenario, scenario.getMachines());
+        }
+    }
+
+    @Test
+    void aTransferThatCannotReplayIsNotStoredWithoutTheEventsThatAFullDiskRefused() {
+        try (Scenario scenario = createScenarioWithoutReplay()) {
+            SimulatedMachine source = scenario.getLeader();
+            SimulatedMachine receiver = startTransferWithoutReplay(scenario);
+            long checkpointIndex = receiver.getStatus().checkpointIndex();
+            // The transfer saves its progress first, so that only the page of events is refused.
+            source.pause();
+            scenario.runMillis(100);
+            receiver.getDisk().setMaxFileCount(0);
+            source.resume();
+            scenario.runMillis(100);
+            assertThat(receiver.getDisk().getRefusedOperationCount()).isPositive();
+            source.kill();
+            receiver.getDisk().setMaxFileCount(Integer.MAX_VALUE);
+
+            scenario.runMillis(10_000);
+
+            assertThat(receiver.getStatus().checkpointIndex()).isEqualTo(checkpointIndex);
+            scenario.startAll();
+            scenario.checkProgress();
+            deleteEventsOfOthers(scenario, receiver);
+            checkWholeFeed(scenario, List.of(receiver));
+        }
+    }
+
+    @Test
+    void aTransferFetchesItsEventsOntoADiskThatIsTooFullForSales() {
+        try (Scenario scenario = createScenarioWithoutReplay()) {
+            SimulatedMachine receiver = startTransferWithoutReplay(scenario);
+            receiver.getDisk().setCapacityBytes(receiver.getDisk().getUsedBytes() + MIN_FREE_KIB * 1024 / 2);
+
+            scenario.waitUntil(() -> Scenario.hasReached(receiver, "checkpoint_committed"));
+
+            receiver.getDisk().setCapacityBytes(Long.MAX_VALUE);
+            scenario.startAll();
+            deleteEventsOfOthers(scenario, receiver);
+            checkWholeFeed(scenario, List.of(receiver));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100, 150, 200})
+    void aCheckpointIsNotStoredBeforeTheEventsThatAFullDiskRefused(int delayMillis) {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setMaxCheckpointMillis(600_000))) {
+            SimulatedMachine follower = scenario.listFollowers().getFirst();
+            scenario.storeCheckpoint();
+            follower.getDisk().setCapacityBytes(0);
+            long refusedCount = follower.getDisk().getRefusedOperationCount();
+            scenario.execute(scenario.getLeader(), Workload.createLoadCommand(Workload.createDepartureId("second")));
+            long index = scenario.getLastIndex();
+            scenario.runMillis(3000 + delayMillis);
+            assertThat(follower.getDisk().getRefusedOperationCount()).isGreaterThan(refusedCount);
+
+            follower.getDisk().setCapacityBytes(Long.MAX_VALUE);
+            scenario.getLeader().administer(AdminRequest.CHECKPOINT);
+            scenario.waitUntil(() -> follower.getStatus().checkpointIndex() >= index);
+            scenario.getMachines().forEach(SimulatedMachine::losePower);
+            scenario.listOthers(List.of(follower)).forEach(FeedScenarioTests::deleteEvents);
+            scenario.startAll();
+
+            checkWholeFeed(scenario, List.of(follower));
         }
     }
 
@@ -187,6 +258,35 @@ class FeedScenarioTests {
     }
 
     @Test
+    void aReplicaWithADamagedUnsealedFileIsNotCompleteWhileAnUnreachableReplicaMayHaveItsEvents() {
+        try (Scenario scenario = new Scenario(3)) {
+            SimulatedMachine damaged = scenario.getLeader();
+            SimulatedMachine holder = scenario.listFollowers().getFirst();
+            SimulatedMachine third = scenario.listFollowers().getLast();
+            scenario.buySeat(damaged, 0);
+            scenario.storeCheckpoint();
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            // It stands for a replica that has stored a transfer, and has yet to fetch the events.
+            deleteEvents(third);
+            assertThat(listEventFiles(damaged).getLast()).endsWith("_open");
+            damaged.getDisk().flipBit(listEventFiles(damaged).getLast(), 100);
+
+            damaged.start();
+            third.start();
+            scenario.runMillis(10_000);
+
+            assertThat(damaged.getStatus().health().lacksOnlyEvents()).isTrue();
+            assertThat(read(scenario, third, EventRead.Kind.OLDEST_CURSOR, EventCursor.ORIGIN, 0)
+                            .status())
+                    .isEqualTo(Status.UNAVAILABLE);
+            holder.start();
+            scenario.checkProgress();
+            deleteEventsOfOthers(scenario, damaged);
+            checkWholeFeed(scenario, List.of(damaged));
+        }
+    }
+
+    @Test
     void aDivergedReplicaReplacesItsEvents() {
         try (Scenario scenario = new Scenario(3)) {
             SimulatedMachine victim = scenario.listFollowers().getFirst();
@@ -252,6 +352,30 @@ class FeedScenarioTests {
         Scenario scenario = new Scenario(3, new TestProfile().setShortLogKib(1).setRoute(RouteChoice.TRANSFER));
         scenario.startLoad();
         return scenario;
+    }
+
+    private static Scenario createScenarioWithoutReplay() {
+        return new Scenario(3, new TestProfile().setRetentionKib(64).setMinFreeKib(MIN_FREE_KIB));
+    }
+
+    /** Returns a follower that awaits the events of entries that are in no log. Its only running peer is the leader. */
+    private static SimulatedMachine startTransferWithoutReplay(Scenario scenario) {
+        List<SimulatedMachine> followers = scenario.listFollowers();
+        SimulatedMachine receiver = followers.getFirst();
+        scenario.storeCheckpoint();
+        receiver.kill();
+        for (int seatIndex = 0; seatIndex < 4; seatIndex++) {
+            byte[] details = new byte[60_000];
+            scenario.context.random().nextBytes(details);
+            scenario.execute(
+                    scenario.getLeader(),
+                    new Command.Buy(scenario.createBookingId(), Scenario.createLines(seatIndex), details));
+            scenario.runMillis(2000);
+        }
+        followers.getLast().kill();
+        receiver.start();
+        scenario.waitUntil(() -> Scenario.hasReached(receiver, "events_awaited"));
+        return receiver;
     }
 
     /** Only the leader has executed the entries that commit while the first follower has a gap and the second is down. */
