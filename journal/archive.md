@@ -10,9 +10,19 @@ A backup loses the sales after it. The archive is the committed log and periodic
 | A restore learns erasures from the whole archive, and applies them by booking id. | Rewrite the archive at each erasure. | Files stay immutable. But the details remain in them until the retention ends, and a gap after `--until` could hide an erasure, so it is refused. |
 | A restore has a new cluster id. | A separate history id. | The id already keeps former replicas and Java clients away. HTTP clients do not check it, hence `--old-disks-erased`. |
 
-Segments have checksums and overlap by one entry, which detects damage and a change of history, but not tampering.
+Segments have checksums, [a label](bugs/foreign-archive-files.md) and an overlap of one entry, which detects damage, foreign or renamed files and a change
+of history, but not tampering. Only `archive.prom` shows that the last segment is missing.
+
+`--old-disks-erased` was at first taken on trust, and our own test passed it with all disks intact. The restore now refuses while a
+former majority answers or has data in the former directory. It cannot see a disk that is offline.
+
+Each entry has its format version, so a log replays across `upgrade finalize` (`ArchiveUpgradeIT`). The earlier release refuses
+such an archive, and its archiver copies the log but takes no further base.
 
 With three replicas at 195,000 commands/s on an overloaded shared machine, the archive was 150 to 213 ms behind in five
 samples. `verify faults` runs an archiver throughout, restores from it, and compares the digest with the cluster's.
 
-**Not built:** fencing the former disks in place of `--old-disks-erased`, and a base at the finalization of an upgrade.
+| Not built | Why |
+|---|---|
+| Tombstones in place of `--old-disks-erased` | A disk that can take a tombstone can be erased, and the dangerous one can take neither. |
+| A base at the finalization of an upgrade | It would let a release drop old rules, but they are kept for old data directories anyway. |

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -27,11 +28,39 @@ record ArchiveDirectory(Path path) {
         if (Files.notExists(file)) {
             new DiskFileSystem(path).replaceFile(CLUSTER_NAME, (clusterId + "\n").getBytes(StandardCharsets.UTF_8));
         }
-        String storedId = Files.readString(file).strip();
+        String storedId = readClusterId();
         if (!storedId.equals(clusterId.toString())) {
             throw new IOException(
                     "directory=%s is the archive of clusterId=%s, not of clusterId=%s; use a new directory"
                             .formatted(path, storedId, clusterId));
+        }
+    }
+
+    /** Refuses a file that is of another cluster, or was written under another name. Damage is found when it is read. */
+    void requireOwnFiles() throws IOException {
+        String clusterId = readClusterId();
+        for (Base base : listBases()) {
+            try {
+                BackupHeader header = BackupReader.findHeader(base.file(), _ -> true);
+                if (header != null) {
+                    Path writtenFile =
+                            resolveBase(header.point().index(), header.point().logTime());
+                    requireOwnFile(base.file(), clusterId, header.clusterId(), writtenFile);
+                }
+            } catch (NoSuchFileException _) {
+                // A running archiver has deleted it.
+            }
+        }
+        for (ArchiveLog.Segment segment : ArchiveLog.listSegments(path)) {
+            try {
+                ArchiveLog.Label label = ArchiveLog.readLabel(segment);
+                if (label != null) {
+                    Path writtenFile = path.resolve(ArchiveLog.formatName(label.number(), label.firstIndex()));
+                    requireOwnFile(segment.file(), clusterId, label.clusterId(), writtenFile);
+                }
+            } catch (NoSuchFileException _) {
+                // As above.
+            }
         }
     }
 
@@ -93,5 +122,21 @@ record ArchiveDirectory(Path path) {
         Path file = path.resolve(STATUS_NAME);
         Matcher index = STATUS_INDEX.matcher(Files.exists(file) ? Files.readString(file) : "");
         return index.find() ? Long.parseLong(index.group(1)) : 0;
+    }
+
+    private String readClusterId() throws IOException {
+        return Files.readString(path.resolve(CLUSTER_NAME)).strip();
+    }
+
+    private static void requireOwnFile(Path file, String clusterId, UUID fileClusterId, Path writtenFile)
+            throws IOException {
+        if (!clusterId.equals(fileClusterId.toString())) {
+            throw new IOException("file=%s is of clusterId=%s, but the archive is of clusterId=%s; move it out"
+                    .formatted(file, fileClusterId, clusterId));
+        }
+        if (!file.equals(writtenFile)) {
+            throw new IOException(
+                    "file=%s was written as name=%s; rename it".formatted(file, writtenFile.getFileName()));
+        }
     }
 }

@@ -86,6 +86,7 @@ public final class ArchiveRestore {
                                 : "the archive's oldest base is at %s, so it restores only later times"
                                         .formatted(Instant.ofEpochMilli(
                                                 bases.getFirst().logTime()))));
+        archive.requireOwnFiles();
         while (base != null) {
             base = replayFrom(base, bases, syncedIndex, file);
         }
@@ -103,7 +104,7 @@ public final class ArchiveRestore {
             for (ArchiveLog.Segment segment : ArchiveLog.listSegmentsFrom(archive.path(), base.index())) {
                 ArchiveLog.readSegment(segment, entry -> {
                     lastIndex.accumulateAndGet(entry.index(), Math::max);
-                    replayEntry(entry, loaded, file);
+                    replayEntry(segment, entry, loaded, file);
                 });
             }
             LogPoint reached = source.getPoint();
@@ -137,13 +138,14 @@ public final class ArchiveRestore {
         gaps.add(gap);
     }
 
-    private void replayEntry(LogEntry entry, LoadedBackup loaded, Path file) throws IOException {
+    private void replayEntry(ArchiveLog.Segment segment, LogEntry entry, LoadedBackup loaded, Path file)
+            throws IOException {
         BackupSource source = loaded.source;
         LogPoint point = source.getPoint();
         if (entry.index() == point.index() && !ArchiveLog.isSameEntry(entry, point)) {
             throw new IOException("the archive has two histories at index=" + entry.index());
         }
-        if (entry.index() != point.index() + 1) {
+        if (!segment.isNextEntry(entry, point.index())) {
             return;
         }
         if (restored == null && !end.includesEntry(entry.index(), entry.logTime())) {

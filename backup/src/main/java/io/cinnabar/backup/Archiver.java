@@ -83,8 +83,9 @@ public final class Archiver {
         // Each client has one request in flight, so that it is alone in its frame.
         try (FileSystem.DirectoryLock _ = new DiskFileSystem(directory.path()).lock("lock");
                 CinnabarClient logClient = CinnabarClient.connect(clientSettings);
-                ArchiveLog log = new ArchiveLog(directory.path())) {
+                ArchiveLog log = new ArchiveLog(directory.path(), clusterId)) {
             directory.requireCluster(clusterId);
+            directory.requireOwnFiles();
             contiguousIndex = findContiguousIndex(log);
             CinnabarClient baseClient = CinnabarClient.connect(clientSettings);
             Thread baseThread = Thread.ofPlatform()
@@ -126,7 +127,8 @@ public final class Archiver {
         AtomicLong reachedIndex = new AtomicLong(bases.getLast().index());
         for (ArchiveLog.Segment segment : ArchiveLog.listSegmentsFrom(directory.path(), reachedIndex.get())) {
             ArchiveLog.readSegment(segment, entry -> {
-                if (reachedIndex.compareAndSet(entry.index() - 1, entry.index())) {
+                if (segment.isNextEntry(entry, reachedIndex.get())) {
+                    reachedIndex.incrementAndGet();
                     bytesSinceBase.addAndGet(entry.getEncodedLength());
                 }
             });

@@ -6,7 +6,9 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.file.StorageException;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -58,9 +60,13 @@ public record BackupHeader(
         }
         int version = reader.readUnsignedShort();
         int flags = reader.readUnsignedShort();
+        if (version > FormatVersion.CURRENT && !hasOnlyDamagedVersion(bytes)) {
+            throw new StorageException(
+                    "the backup has format version=%d and needs a later release: this one reads versions 1 to %d"
+                            .formatted(version, FormatVersion.CURRENT));
+        }
         if (version < 1 || version > FormatVersion.CURRENT) {
-            throw new MalformedMessageException("it has format version=%d, but this release reads versions 1 to %d"
-                    .formatted(version, FormatVersion.CURRENT));
+            throw new MalformedMessageException("its format version=%d does not match its checksum".formatted(version));
         }
         UUID clusterId = new UUID(reader.readLong(), reader.readLong());
         LogPoint point = LogPoint.decode(reader);
@@ -94,6 +100,15 @@ public record BackupHeader(
                 .writeInt(segmentCount)
                 .writeLong(stateBytes);
         return writer.writeInt(computeChecksum(writer.getArray())).finish();
+    }
+
+    /** Returns whether the checksum is right for a known version. A later release may lay the header out differently. */
+    private static boolean hasOnlyDamagedVersion(byte[] bytes) {
+        byte[] repaired = bytes.clone();
+        return IntStream.rangeClosed(1, FormatVersion.CURRENT).anyMatch(version -> {
+            Bytes.putShort(repaired, Long.BYTES, version);
+            return Bytes.getInt(repaired, getLength(repaired) - Integer.BYTES) == computeChecksum(repaired);
+        });
     }
 
     private static int computeChecksum(byte[] bytes) {

@@ -25,9 +25,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a backup file once, checking every byte. Damage or an unknown version is a {@link DamagedFileException}. */
+/** Reads a backup file once, checking every byte. Damage is a {@link DamagedFileException}. */
 public final class BackupReader {
     private static final int BUFFER_BYTES = 1024 * 1024;
 
@@ -62,11 +63,16 @@ public final class BackupReader {
 
     /** Returns the header of a backup of release 0.1, whose body only the migration reads, and null for any other file. */
     public static @Nullable BackupHeader findUnconvertedHeader(Path file) throws IOException {
+        return findHeader(file, BackupHeader::hasOldVersion);
+    }
+
+    /** Returns null if the header is damaged, which the other methods report, or if its bytes fail {@code filter}. */
+    static @Nullable BackupHeader findHeader(Path file, Predicate<byte[]> filter) throws IOException {
         try (InputStream input = Files.newInputStream(file)) {
             byte[] headerBytes = new BackupReader(input, Files.size(file), (_, _) -> {}).readHeader();
-            return BackupHeader.hasOldVersion(headerBytes) ? BackupHeader.decode(headerBytes) : null;
+            return filter.test(headerBytes) ? BackupHeader.decode(headerBytes) : null;
         } catch (MalformedMessageException _) {
-            return null; // The other methods report the damage.
+            return null;
         }
     }
 

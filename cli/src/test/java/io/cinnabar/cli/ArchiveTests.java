@@ -1,15 +1,18 @@
 package io.cinnabar.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cinnabar.backup.Archiver;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.localcluster.Directories;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Stop;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -40,6 +43,12 @@ class ArchiveTests {
     private static String keptReference;
     private static String erasedReference;
     private static String retireTime;
+    private static String exportCursor;
+
+    /** The former cluster's directory without the replicas' ones, as on an operator's machine. */
+    private static Path credentials;
+
+    private static Invocation restoreBesideRunningCluster;
 
     /** Sells, retires the departure by mistake, erases one booking's details, and loses the cluster. */
     @BeforeAll
@@ -58,15 +67,15 @@ class ArchiveTests {
             }
             erasedReference =
                     cluster.run("buy 10@2096-02-01 --details Ada --json").getText("/reference");
-            runArchiver(settings, () -> {});
+            runArchiver(settings, archive, () -> {});
             keptReference =
                     cluster.run("buy 10@2096-02-01 --details Grace --json").getText("/reference");
-            runArchiver(settings, () -> {
+            runArchiver(settings, archive, () -> {
                 cluster.run("close-sales 10@2096-02-01").assertExitCode(0);
-                String cursor = cluster.run("export --json " + directory.resolve("export"))
+                exportCursor = cluster.run("export --json " + directory.resolve("export"))
                         .getText("/cursor");
                 cluster.run("retire 10@2096-02-01 --delete-bookings 2").assertExitCode(0);
-                retireTime = cluster.run("events --after " + cursor)
+                retireTime = cluster.run("events --after " + exportCursor)
                         .out()
                         .lines()
                         .findFirst()
@@ -74,6 +83,11 @@ class ArchiveTests {
                         .orElseThrow();
                 cluster.run("erase-details " + erasedReference).assertExitCode(0);
             });
+            credentials = Files.createDirectory(directory.resolve("credentials"));
+            for (Path path : listFiles(directory.resolve("old"), "(?!replica-).*")) {
+                Directories.copy(path, credentials.resolve(path.getFileName()));
+            }
+            restoreBesideRunningCluster = restoreWithCredentials(credentials);
             Invocation forbidden = cluster.runAs(
                     directory.resolve("old/client-sell.properties"), "archive " + directory.resolve("forbidden"));
             assertThat(forbidden.err()).contains("requires role=ADMIN");
@@ -90,7 +104,7 @@ class ArchiveTests {
                 "--until",
                 retireTime,
                 "--keep-credentials",
-                directory.resolve("old").toString(),
+                credentials.toString(),
                 "--old-disks-erased")) {
             Invocation kept =
                     cluster.run("booking --json --timeout 60s " + keptReference).assertExitCode(0);
@@ -105,9 +119,75 @@ class ArchiveTests {
             ClientSettings current = ClientSettings.load(restored.resolve("client-sell.properties"));
             assertThat(current.token()).isEqualTo(former.token());
             assertThat(current.clusterId()).isNotEqualTo(former.clusterId());
+            try (CinnabarClient client = CinnabarClient.connect(
+                    current.toBuilder().clusterId(former.clusterId()).build())) {
+                assertThatThrownBy(client.submit(new Query.GetDeparture(DEPARTURE))::join)
+                        .hasStackTraceContaining("expected clusterId=" + former.clusterId());
+            }
             assertThat(cluster.run("archive " + archive).assertExitCode(1).err())
                     .contains("use a new directory");
         }
+    }
+
+    @Test
+    void credentialsAreNotKeptWhileAFormerMajorityAnswersOrHasData() {
+        assertThat(restoreBesideRunningCluster.assertExitCode(1).err()).contains("could sell the same seats");
+        assertThat(restoreWithCredentials(directory.resolve("old"))
+                        .assertExitCode(1)
+                        .err())
+                .contains("could sell the same seats");
+    }
+
+    @Test
+    void aRestoredClusterKnowsTheStartOfItsFeedWhileAReplicaIsDown() throws IOException {
+        Path restored = directory.resolve("degraded");
+        try (InProcessCluster cluster = InProcessCluster.restore(restored, "--archive", archive.toString())) {
+            cluster.run("status --wait").assertExitCode(0);
+            cluster.close();
+            // As after a loss of its disk, its own lack of the events before the restore proves nothing.
+            Path marker = restored.resolve("replica-2/data/events-incomplete");
+            Files.write(marker, new byte[0]);
+
+            cluster.startReplicas(2);
+
+            cluster.run("events --timeout 60s").assertExitCode(0);
+            assertThat(cluster.run("events --timeout 60s --after " + exportCursor)
+                            .assertExitCode(3)
+                            .err())
+                    .contains("no longer retained");
+            await().atMost(Duration.ofMinutes(1)).until(() -> Files.notExists(marker));
+        }
+    }
+
+    @Test
+    void aFileOfAnotherClustersArchiveIsRefused() throws Exception {
+        Path otherArchive = directory.resolve("other-archive");
+        try (InProcessCluster cluster =
+                InProcessCluster.restore(directory.resolve("other"), "--archive", archive.toString())) {
+            runArchiver(ClientSettings.load(cluster.getClientFile()), otherArchive, () -> {});
+        }
+        for (String prefix : List.of("base", "log")) {
+            Path mixed = copyArchive("mixed-" + prefix);
+            Path foreign = listFiles(otherArchive, prefix + "-.*").getFirst();
+            Files.copy(foreign, mixed.resolve(foreign.getFileName()));
+
+            assertThat(restore("refused", mixed).assertExitCode(1).err())
+                    .contains(foreign.getFileName() + " is of clusterId=");
+        }
+    }
+
+    @Test
+    void aReorderedOrMissingSegmentIsRefused() throws IOException {
+        Path reordered = copyArchive("reordered");
+        Files.delete(reordered.resolve("archive.prom"));
+        Path last = listFiles(reordered, "log-.*").getLast();
+        Files.move(last, last.resolveSibling(last.getFileName().toString().replaceFirst("\\d{10}", "0000000000")));
+        Path shortened = copyArchive("shortened");
+        Files.delete(listFiles(shortened, "log-.*").getLast());
+
+        assertThat(restore("refused", reordered).assertExitCode(1).err())
+                .contains("was written as name=" + last.getFileName());
+        assertThat(restore("refused", shortened).assertExitCode(1).err()).contains("has a gap or is damaged");
     }
 
     @Test
@@ -127,14 +207,8 @@ class ArchiveTests {
 
     @Test
     void damageIsRefusedAlsoAfterTheRestoredTime() throws IOException {
-        Path damaged = Files.createDirectory(directory.resolve("damaged"));
-        Path lastSegment = damaged;
-        try (Stream<Path> files = Files.list(archive)) {
-            for (Path file : files.sorted().toList()) {
-                Path copy = Files.copy(file, damaged.resolve(file.getFileName()));
-                lastSegment = copy.getFileName().toString().startsWith("log-") ? copy : lastSegment;
-            }
-        }
+        Path damaged = copyArchive("damaged");
+        Path lastSegment = listFiles(damaged, "log-.*").getLast();
         byte[] bytes = Files.readAllBytes(lastSegment);
         bytes[bytes.length - 1] ^= 1;
         Files.write(lastSegment, bytes);
@@ -165,6 +239,23 @@ class ArchiveTests {
                 .assertExitCode(2);
     }
 
+    private static Path copyArchive(String name) {
+        Directories.copy(archive, directory.resolve(name));
+        return directory.resolve(name);
+    }
+
+    private static List<Path> listFiles(Path parent, String namePattern) throws IOException {
+        try (Stream<Path> files = Files.list(parent)) {
+            return files.filter(file -> file.getFileName().toString().matches(namePattern))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private static Invocation restoreWithCredentials(Path formerDirectory) {
+        return restore("refused", archive, "--keep-credentials", formerDirectory.toString(), "--old-disks-erased");
+    }
+
     private static Invocation restore(String name, Path source, String... flags) {
         return Invocation.run(Stream.concat(
                         Stream.of(
@@ -179,9 +270,9 @@ class ArchiveTests {
     }
 
     /** Runs an archiver during {@code action}, and until it can restore the time after that. */
-    private static void runArchiver(ClientSettings settings, Runnable action) throws Exception {
+    private static void runArchiver(ClientSettings settings, Path target, Runnable action) throws Exception {
         Archiver archiver =
-                new Archiver(settings, archive, new Archiver.Settings(Duration.ofDays(7), Duration.ofDays(1)));
+                new Archiver(settings, target, new Archiver.Settings(Duration.ofDays(7), Duration.ofDays(1)));
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
             Future<?> run = executor.submit(() -> {
                 archiver.run();

@@ -44,7 +44,12 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void start() throws IOException {
-        for (int replicaId = 1; replicaId <= REPLICA_COUNT; replicaId++) {
+        startReplicas(REPLICA_COUNT);
+    }
+
+    /** Starts the replicas with the ids up to {@code lastReplicaId}. */
+    void startReplicas(int lastReplicaId) throws IOException {
+        for (int replicaId = 1; replicaId <= lastReplicaId; replicaId++) {
             StartCommand command = CommandLine.populateCommand(
                     new StartCommand(),
                     ClusterFormatter.resolveReplicaDirectory(directory, replicaId)

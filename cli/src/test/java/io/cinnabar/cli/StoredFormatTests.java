@@ -21,6 +21,7 @@ import io.cinnabar.protocol.events.EventCursor;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaReplacer;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.checkpoint.Extent;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -72,14 +73,22 @@ class StoredFormatTests {
     }
 
     @Test
-    void backupOfAnUnknownVersionIsRefused() throws IOException {
-        Path backup = unpack(listFixtures().getFirst()).resolve("backup");
+    void backupOfALaterReleaseIsRefusedAsSuchAndADamagedVersionAsDamage() throws IOException {
+        Path backup = unpack(FIXTURE_DIRECTORY.resolve("0.2.0.zip")).resolve("backup");
         byte[] bytes = Files.readAllBytes(backup);
-        Bytes.putInt(bytes, Long.BYTES, 99);
+        Bytes.putShort(bytes, Long.BYTES, 99);
         Files.write(backup, bytes);
 
         assertThatThrownBy(() -> ConvertingBackupReader.verify(backup, NO_PROGRESS))
-                .hasMessageContaining("version=99");
+                .hasMessageContainingAll("damaged", "version=99");
+
+        int checksumOffset = 88;
+        Bytes.putInt(bytes, checksumOffset, Extent.computeChecksum(bytes, 0, checksumOffset));
+        Files.write(backup, bytes);
+
+        assertThatThrownBy(() -> ConvertingBackupReader.verify(backup, NO_PROGRESS))
+                .hasMessageContainingAll("needs a later release", "version=99")
+                .hasMessageNotContaining("damaged");
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.ReplicaRegistry;
 import io.cinnabar.storage.LogPoint;
+import io.cinnabar.storage.file.FileSystem;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,12 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
         gaps = new GapFetcher(context, writer, retention, peers);
         transferGuard = new TransferGuard(context, writer, peers, gaps);
         clients = new ClientReads(context, writer, localReads, peers);
+    }
+
+    /** Durably records that the feed of a restored directory starts after {@code point}, since a backup has no events. */
+    public static void format(FileSystem dataDirectory, LogPoint point) {
+        FeedStart.createFile(dataDirectory, toCursor(point));
+        dataDirectory.syncDirectory();
     }
 
     /** Joins a replica that is starting. */

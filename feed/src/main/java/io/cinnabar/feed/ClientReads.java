@@ -93,6 +93,10 @@ final class ClientReads {
             client.complete(local.block());
             return;
         }
+        if (local.status() != Status.OTHER_HISTORY && precedesFeed(client.read())) {
+            client.fail(Status.EXPIRED);
+            return;
+        }
         peers.read(client.read(), PEER_TIMEOUT_NANOS, outcome -> {
             if (outcome.block() != null) {
                 client.complete(outcome.block());
@@ -102,6 +106,16 @@ final class ClientReads {
                 client.fail(isWritten && isExpired(local.status(), outcome) ? Status.EXPIRED : Status.UNAVAILABLE);
             }
         });
+    }
+
+    /** Returns whether {@code read} needs events that no replica has ever had, so that none must be asked. */
+    private boolean precedesFeed(EventRead read) {
+        EventCursor start = context.start.getCursor();
+        return switch (read.kind()) {
+            case EVENTS -> read.cursor().isBefore(start);
+            case CURSOR_AT_TIME -> EventCursor.ORIGIN.isBefore(start) && read.argument() <= start.logTime();
+            default -> false;
+        };
     }
 
     /** Events are gone if no replica has them, or if a majority has dropped them and no connected peer has them. */
@@ -122,7 +136,7 @@ final class ClientReads {
             return;
         }
         EventCursor oldest = context.files.findContiguousStart(cursor);
-        if (!EventCursor.ORIGIN.isBefore(oldest)) {
+        if (!context.start.getCursor().isBefore(oldest)) {
             client.complete(EventBlock.createEmpty(oldest));
             return;
         }

@@ -6,7 +6,7 @@ import io.cinnabar.storage.file.FileSystem;
 import java.util.List;
 
 /**
- * The end of the last known entry whose format records no events. No replica can fill a gap up to it, so none must wait for
+ * The end of the last known entry whose format records no events, or that precedes a restore. No replica can fill a gap up to it, so none must wait for
  * a majority to say so. It is kept in the name of an empty file, and peers share it. Confined to core.
  */
 final class FeedStart {
@@ -19,6 +19,11 @@ final class FeedStart {
 
     FeedStart(FeedContext context) {
         this.context = context;
+    }
+
+    /** Creates the file that records {@code cursor}, with I/O. */
+    static void createFile(FileSystem fileSystem, EventCursor cursor) {
+        fileSystem.create(PREFIX + cursor).close();
     }
 
     /** Returns {@link EventCursor#ORIGIN} if no such entry is known. */
@@ -56,21 +61,22 @@ final class FeedStart {
         if (!isWriting && !cursor.equals(storedCursor)) {
             EventCursor newCursor = cursor;
             isWriting = true;
-            context.runInBackground(() -> tryReplaceFile(PREFIX + newCursor), isWritten -> {
+            context.runInBackground(() -> tryReplaceFile(newCursor), isWritten -> {
                 isWriting = false;
                 storedCursor = isWritten ? newCursor : storedCursor;
             });
         }
     }
 
-    private boolean tryReplaceFile(String newName) {
+    private boolean tryReplaceFile(EventCursor newCursor) {
+        String newName = PREFIX + newCursor;
         FileSystem fileSystem = context.environment.fileSystem();
         List<String> names = fileSystem.listFiles().stream()
                 .filter(name -> name.startsWith(PREFIX))
                 .toList();
         try {
             if (!names.contains(newName)) {
-                fileSystem.create(newName).close();
+                createFile(fileSystem, newCursor);
             }
             names.stream().filter(name -> !name.equals(newName)).forEach(fileSystem::delete);
             return true;

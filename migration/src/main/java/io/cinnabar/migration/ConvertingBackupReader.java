@@ -36,14 +36,16 @@ public final class ConvertingBackupReader {
     }
 
     /** Makes the backup the checkpoint of a data directory that has none. */
-    public static void restore(Path file, FileSystem dataDirectory, BackupProgress progress) throws IOException {
+    public static BackupHeader restore(Path file, FileSystem dataDirectory, BackupProgress progress)
+            throws IOException {
         if (BackupReader.findUnconvertedHeader(file) == null) {
-            BackupReader.restore(file, dataDirectory, progress);
-            return;
+            return BackupReader.restore(file, dataDirectory, progress);
         }
-        try (OldBackup backup = new OldBackup(file, verify(file, progress));
+        BackupHeader header = verify(file, progress);
+        try (OldBackup backup = new OldBackup(file, header);
                 CheckpointStore store = CheckpointStore.open(dataDirectory, StoreSettings.DEFAULT, Runnable::run)) {
             backup.restore(store);
         }
+        return header;
     }
 }

@@ -1,8 +1,10 @@
 package io.cinnabar.cli.server;
 
 import io.cinnabar.backup.ArchiveRestore;
+import io.cinnabar.backup.BackupHeader;
 import io.cinnabar.cli.support.TimeConverter;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.feed.ChangeFeed;
 import io.cinnabar.migration.ConvertingBackupReader;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.security.CredentialIssuer;
@@ -14,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -123,7 +124,9 @@ public final class RestoreCommand extends FormatCommand {
         ConvertingBackupReader.requireEndedRetries(source, retries.getNowMillis());
         backup.print(spec.commandLine().getOut());
         if (formerDirectory != null) {
-            requireCredentials(formerDirectory, backup.clusterId());
+            FormerCluster former = new FormerCluster(formerDirectory);
+            former.requireCredentials(backup.clusterId());
+            former.requireErasedDisks();
             isTlsForced = true;
             spec.commandLine().getOut().println("The CA and tokens stay. Java clients need the new cluster-id.");
         } else if (!backup.unauthenticated() && !allowsUnauthenticated) {
@@ -144,14 +147,6 @@ public final class RestoreCommand extends FormatCommand {
         return this::writeInitialState;
     }
 
-    private static void requireCredentials(Path clusterDirectory, UUID clusterId) throws IOException {
-        CredentialIssuer former = CredentialIssuer.open(clusterDirectory);
-        if (!former.hasAuthority() || !former.getConfiguration().clusterId().equals(clusterId)) {
-            throw new IllegalArgumentException(
-                    "directory=%s does not have the CA of clusterId=%s".formatted(clusterDirectory, clusterId));
-        }
-    }
-
     private void writeInitialState(int replicaId, FileSystem dataDirectory) throws IOException {
         if (formerDirectory != null && replicaId == 1) {
             CredentialIssuer.open(directory).adoptCredentials(formerDirectory);
@@ -160,7 +155,8 @@ public final class RestoreCommand extends FormatCommand {
             CredentialIssuer.markRestoredReplica(directory, replicaId);
         }
         try (ByteProgressBar progress = new ByteProgressBar("Replica " + replicaId)) {
-            ConvertingBackupReader.restore(Objects.requireNonNull(file), dataDirectory, progress);
+            BackupHeader header = ConvertingBackupReader.restore(Objects.requireNonNull(file), dataDirectory, progress);
+            ChangeFeed.format(dataDirectory, header.point());
         }
     }
 }
