@@ -155,5 +155,32 @@
  * <p>A process stores its claim before it announces it, and a peer sends nothing until it has stored a new epoch. So a
  * copy counts only after a majority of the others refuses the original, and the rest cannot complete a quorum with the
  * original. {@code fence.pml} checks this.
+ *
+ * <h2>The skip point</h2>
+ *
+ * <ol>
+ *   <li>The point. Each acknowledgement says whether its sender has a gap. The skip point is the highest entry of the
+ *       leader's term that a majority has acknowledged while voting and without a gap. The leader counts itself only if
+ *       it has no gap.
+ *   <li>Spreading. A skip point never expires. Every append request carries the highest that the leader knows. After a
+ *       restart, a replica knows the end of its own gap.
+ *   <li>Skipping. A follower whose log holds the point commits through it and discards nothing. Any other may skip,
+ *       while a peer without a gap has committed more than its last entry, so that the longest log survives even the
+ *       loss of a majority: it syncs the leader's term, resets its log together with a durable gap marker, and only
+ *       then acknowledges. A copy, a forced disk and a replica that awaits a repair do not skip. A stale replica may,
+ *       and stays stale.
+ *   <li>With a gap, a replica acknowledges, votes, leads and serves its committed entries. It serves no state, and
+ *       discards entries only by skipping again.
+ *   <li>Closing. A durable checkpoint at or above the point closes the gap. Until then the replica is not
+ *       {@code CONFIRMED}, even as the leader.
+ * </ol>
+ *
+ * <ul>
+ *   <li>Commits need a replica with a gap: Sales continue. The skip point stands still, so a replica that returns later
+ *       pulls the entries after it.
+ *   <li>All replicas restart: Only the ends of open gaps are known as skip points, until a majority without gaps has
+ *       acknowledged an entry.
+ *   <li>A majority of the disks is lost: The remaining replicas may all have gaps, which then cannot close.
+ * </ul>
  */
 package io.cinnabar.consensus;
