@@ -1,5 +1,6 @@
 package io.cinnabar.benchmark.http;
 
+import io.cinnabar.client.named.TripQuery;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.inventory.Availability;
 import io.cinnabar.protocol.inventory.BookedLine;
@@ -19,6 +20,7 @@ import io.cinnabar.protocol.inventory.Seat;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.io.ByteArrayOutputStream;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,6 +59,10 @@ public final class ApiCodec {
     record ClassBody(int freeSeatCount) {}
 
     record AvailabilityBody(boolean salesOpen, List<ClassBody> classes) {}
+
+    record TripBody(String train, LocalDate date) {}
+
+    record TripsBody(List<TripBody> trips) {}
 
     /** The fields of an error response that a client acts on. */
     record Problem(String type, String outcome, String detail) {
@@ -104,6 +110,19 @@ public final class ApiCodec {
                 createAvailabilityRead(query.ranges().getFirst());
             default -> throw new IllegalArgumentException("operation=%s is not part of the load".formatted(operation));
         };
+    }
+
+    /** The station codes must need no escapes. */
+    static ApiCall encodeSearch(TripQuery query) {
+        String path = "/v1/trips?from=" + query.from() + "&to=" + query.to() + "&departs_after=" + query.departsAfter()
+                + "&departs_before=" + query.departsBefore() + "&limit=" + query.limit();
+        return new ApiCall(
+                HttpMethod.GET,
+                path,
+                new byte[0],
+                response -> MAPPER.readValue(response, TripsBody.class).trips().stream()
+                        .map(trip -> new DepartureId(trip.train(), trip.date()))
+                        .toList());
     }
 
     static Problem decodeProblem(byte[] body) {

@@ -8,10 +8,12 @@ import io.cinnabar.client.CinnabarException.Reason;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.ClientThreads;
 import io.cinnabar.client.ResultCallback;
+import io.cinnabar.client.named.TripQuery;
 import io.cinnabar.client.transport.ModeratedEventLoop;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Rejection;
 import io.cinnabar.protocol.inventory.Result;
 import io.netty.buffer.Unpooled;
@@ -90,13 +92,21 @@ public final class HttpSession implements Session {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // ApiCodec decodes the value of each operation that it encodes.
     public <R> void submit(Operation<R> operation, ResultCallback<R> callback) {
         if (!ApiCodec.canEncode(operation)) {
             preloadSession.submit(operation, callback);
             return;
         }
-        ApiCall call = codec.encodeOperation(operation);
+        submitCall(codec.encodeOperation(operation), callback);
+    }
+
+    /** Passes the trains of the first page to {@code callback}. */
+    public void searchTrips(TripQuery query, ResultCallback<Result<List<DepartureId>>> callback) {
+        submitCall(ApiCodec.encodeSearch(query), callback);
+    }
+
+    @SuppressWarnings("unchecked") // ApiCodec decodes the value of each request that it encodes.
+    private void submitCall(ApiCall call, ResultCallback<?> callback) {
         Exchange exchange =
                 new Exchange(call, call.isCommand() ? createKey() : null, (ResultCallback<Result<Object>>) callback);
         eventLoop.execute(() -> {

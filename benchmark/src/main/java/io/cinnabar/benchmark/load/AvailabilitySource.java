@@ -1,12 +1,8 @@
 package io.cinnabar.benchmark.load;
 
-import io.cinnabar.benchmark.metrics.Counter;
-import io.cinnabar.benchmark.metrics.Interval;
-import io.cinnabar.benchmark.metrics.Latency;
 import io.cinnabar.benchmark.metrics.Timeline;
 import io.cinnabar.benchmark.system.Session;
 import io.cinnabar.benchmark.workload.Workload;
-import io.cinnabar.client.CinnabarException;
 import io.cinnabar.protocol.inventory.Availability;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Result;
@@ -14,12 +10,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** Sends linearizable availability reads, each for one departure. */
-final class AvailabilitySource extends RequestSource<Query.GetAvailability, Result<List<Result<Availability>>>> {
+final class AvailabilitySource extends ReadSource<Query.GetAvailability, Result<List<Result<Availability>>>> {
     private final Workload workload;
     private final SplittableRandom random;
 
     AvailabilitySource(Session session, Timeline timeline, Workload workload, SplittableRandom random) {
-        super(session, timeline);
+        super(session, timeline, workload::checkAvailability);
         this.workload = workload;
         this.random = random;
     }
@@ -28,27 +24,5 @@ final class AvailabilitySource extends RequestSource<Query.GetAvailability, Resu
     void sendRequest(long intendedNanos) {
         Query.GetAvailability query = workload.drawAvailabilityQuery(random, intendedNanos);
         submit(query, query, intendedNanos);
-    }
-
-    @Override
-    void handleResult(
-            Query.GetAvailability query,
-            Result<List<Result<Availability>>> result,
-            long intendedNanos,
-            long replyNanos,
-            Interval interval) {
-        workload.checkAvailability(query, result);
-        interval.increment(Counter.READS);
-        interval.recordLatency(Latency.READ, replyNanos - intendedNanos);
-    }
-
-    @Override
-    void handleFailure(
-            Query.GetAvailability query,
-            CinnabarException failure,
-            long intendedNanos,
-            long replyNanos,
-            Interval interval) {
-        interval.increment(Counter.FAILED_READS);
     }
 }

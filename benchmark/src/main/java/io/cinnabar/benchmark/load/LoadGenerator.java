@@ -1,10 +1,12 @@
 package io.cinnabar.benchmark.load;
 
+import io.cinnabar.benchmark.http.HttpSession;
 import io.cinnabar.benchmark.load.LoadThread.Schedule;
 import io.cinnabar.benchmark.metrics.EpochClock;
 import io.cinnabar.benchmark.metrics.Timeline;
 import io.cinnabar.benchmark.system.Session;
 import io.cinnabar.benchmark.workload.Seller;
+import io.cinnabar.benchmark.workload.TripSearches;
 import io.cinnabar.benchmark.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One thread for each of a workload's sellers and, once reads are enabled, as many for those. Not thread-safe. */
@@ -74,14 +77,16 @@ public final class LoadGenerator implements AutoCloseable {
 
     /** Offers this shard's share of {@code clusterRate} reads a second from now on. */
     public void setReadRate(double clusterRate) {
-        while (clusterRate > 0 && readThreads.size() < commandThreads.size()) {
-            int index = readThreads.size();
-            SplittableRandom random =
-                    new SplittableRandom(workload.getSettings().seed() + index);
-            readThreads.add(new LoadThread(
-                    "reads-" + index, new AvailabilitySource(sessionFactory.apply(index), timeline, workload, random)));
+        if (clusterRate > 0) {
+            startReadThreads(index ->
+                    new AvailabilitySource(sessionFactory.apply(index), timeline, workload, createRandom(index)));
         }
         setRate(readThreads, clusterRate, CLIENT_IN_FLIGHT_COUNT);
+    }
+
+    /** Makes the reads searches instead of availability reads. It must precede the first positive read rate. */
+    public void useSearchesAsReads(TripSearches searches, Supplier<HttpSession> httpSessionFactory) {
+        startReadThreads(index -> new TripSource(httpSessionFactory.get(), timeline, searches, createRandom(index)));
     }
 
     /** Stops sending, and waits until every request has a result or has failed. */
@@ -102,6 +107,16 @@ public final class LoadGenerator implements AutoCloseable {
         streamThreads().forEach(LoadThread::close);
         commandThreads.clear();
         readThreads.clear();
+    }
+
+    private void startReadThreads(IntFunction<ReadSource<?, ?>> sourceFactory) {
+        for (int index = readThreads.size(); index < commandThreads.size(); index++) {
+            readThreads.add(new LoadThread("reads-" + index, sourceFactory.apply(index)));
+        }
+    }
+
+    private SplittableRandom createRandom(int threadIndex) {
+        return new SplittableRandom(workload.getSettings().seed() + threadIndex);
     }
 
     private void setRate(List<LoadThread> threads, double clusterRate, int maxInFlightCount) {

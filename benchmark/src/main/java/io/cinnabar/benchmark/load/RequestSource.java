@@ -71,8 +71,13 @@ abstract class RequestSource<C, R> {
     }
 
     final void submit(Operation<R> operation, C context, long intendedNanos) {
+        session.submit(operation, registerRequest(context, intendedNanos));
+    }
+
+    /** Counts a request as in flight, and returns the callback for its outcome. */
+    final ResultCallback<R> registerRequest(C context, long intendedNanos) {
         inFlightCount++;
-        session.submit(operation, new Request(context, intendedNanos));
+        return new Request(context, intendedNanos);
     }
 
     final Interval getCurrentInterval() {

@@ -33,6 +33,7 @@ public final class Benchmark {
                         SystemProvider.findByName(settings.system().name()).open(settings.system());
                 BenchmarkRun run = new BenchmarkRun(settings, system, scenario.needsSessionPerReplica(), progress)) {
             run.preload();
+            scenario.preload(run);
             system.finishPreload();
             run.startLoad();
             return measureAndVerify(run, scenario);

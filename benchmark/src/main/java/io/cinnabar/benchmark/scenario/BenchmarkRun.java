@@ -137,6 +137,10 @@ public final class BenchmarkRun implements AutoCloseable {
         return series;
     }
 
+    LoadSessionFactory getSessionFactory() {
+        return sessionFactory;
+    }
+
     LoadGenerator getGenerator() {
         return generator;
     }

@@ -43,10 +43,27 @@ final class LoadSessionFactory {
         return applyInterface(system.openRestrictedSession(replicaId), members -> List.of(members.get(replicaId - 1)));
     }
 
+    /** Opens {@code connectionCount} HTTP connections to one replica, whatever the interface of the load. */
+    HttpSession openHttpSession(int replicaId, int connectionCount) {
+        return openHttpSession(
+                system.openRestrictedSession(replicaId),
+                members -> List.of(members.get(replicaId - 1)),
+                connectionCount,
+                new ApiCodec(List.of()));
+    }
+
     private Session applyInterface(Session javaSession, UnaryOperator<List<String>> memberSelector) {
-        if (codec == null) {
-            return javaSession;
-        }
+        return codec == null
+                ? javaSession
+                : openHttpSession(
+                        javaSession, memberSelector, Math.ceilDiv(settings.connectionCount(), threadCount), codec);
+    }
+
+    private HttpSession openHttpSession(
+            Session javaSession,
+            UnaryOperator<List<String>> memberSelector,
+            int connectionCount,
+            ApiCodec sessionCodec) {
         ClientSettings client = loadClientSettings();
         try (CinnabarClient discovery = CinnabarClient.connect(client)) {
             return new HttpSession(
@@ -54,16 +71,20 @@ final class LoadSessionFactory {
                             .addresses(
                                     memberSelector.apply(discovery.getMembers().join()))
                             .build(),
-                    Math.ceilDiv(settings.connectionCount(), threadCount),
-                    codec,
+                    connectionCount,
+                    sessionCodec,
                     settings.workload(),
                     javaSession);
         }
     }
 
-    private ClientSettings loadClientSettings() {
+    ClientSettings loadClientSettings() {
+        if (!(system instanceof CinnabarSystem cinnabar)) {
+            throw new IllegalArgumentException("system=%s does not support this scenario"
+                    .formatted(settings.system().name()));
+        }
         try {
-            return ClientSettings.load(((CinnabarSystem) system).getClientPropertiesFile());
+            return ClientSettings.load(cinnabar.getClientPropertiesFile());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

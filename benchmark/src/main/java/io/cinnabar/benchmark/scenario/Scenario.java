@@ -4,6 +4,7 @@ import io.cinnabar.benchmark.metrics.Window;
 import io.cinnabar.benchmark.report.RateStep;
 import io.cinnabar.benchmark.report.Report;
 import io.cinnabar.localcluster.SiteNetwork;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,14 @@ public interface Scenario {
     }
 
     String getName();
+
+    /** Returns the departures to sell, given the generated ones. */
+    default List<DepartureDefinition> adaptTimetable(List<DepartureDefinition> timetable) {
+        return timetable;
+    }
+
+    /** Runs after the standard preload, and before the load starts. */
+    default void preload(BenchmarkRun run) {}
 
     /** Runs after the warm-up. It must leave every replica running. */
     Measurement measure(BenchmarkRun run);

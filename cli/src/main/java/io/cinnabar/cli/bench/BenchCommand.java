@@ -3,10 +3,12 @@ package io.cinnabar.cli.bench;
 import io.cinnabar.benchmark.report.ShardResult;
 import io.cinnabar.benchmark.scenario.Burst;
 import io.cinnabar.benchmark.scenario.CheckpointUnderLoad;
+import io.cinnabar.benchmark.scenario.Disruption;
 import io.cinnabar.benchmark.scenario.Failover;
 import io.cinnabar.benchmark.scenario.ReaderRestart;
 import io.cinnabar.benchmark.scenario.Restart;
 import io.cinnabar.benchmark.scenario.Scenario;
+import io.cinnabar.benchmark.scenario.SearchLoad;
 import io.cinnabar.benchmark.scenario.SteadyLoad;
 import io.cinnabar.benchmark.scenario.UnevenLinks;
 import java.nio.file.Path;
@@ -39,6 +41,8 @@ import picocli.CommandLine.Spec;
             BenchCommand.Bursts.class,
             SearchCommand.HotTrain.class,
             SearchCommand.Reads.class,
+            BenchCommand.Searches.class,
+            BenchCommand.Moves.class,
             ExecutionCommand.class,
             OperationsCommand.class,
             SearchCommand.Overloaded.class,
@@ -191,6 +195,42 @@ public final class BenchCommand {
         @Override
         Scenario createScenario() {
             return new Burst(repeatCount, duration);
+        }
+    }
+
+    @Command(name = "search", description = "Sends searches for direct trains to one replica over HTTP, under load.")
+    static final class Searches extends ScenarioCommand {
+        @Option(names = "--search-rate", converter = Quantities.Count.class, description = "Searches a second.")
+        long searchRate = 20_000;
+
+        @Option(
+                names = "--interval",
+                converter = Quantities.Time.class,
+                defaultValue = "6h",
+                description = "The boarding times that a search covers.")
+        Duration interval;
+
+        @Option(
+                names = "--duration",
+                converter = Quantities.Time.class,
+                defaultValue = "20s",
+                description = "The measured time.")
+        Duration duration;
+
+        @Override
+        Scenario createScenario() {
+            return new SearchLoad(searchRate, interval, duration);
+        }
+    }
+
+    @Command(name = "disruption", description = "Moves the passengers of cancelled trains to others, under load.")
+    static final class Moves extends ScenarioCommand {
+        @Option(names = "--cancelled-trains", description = "How many trains, of 1000 bookings each, move at once.")
+        int cancelledTrainCount = 500;
+
+        @Override
+        Scenario createScenario() {
+            return new Disruption(cancelledTrainCount);
         }
     }
 

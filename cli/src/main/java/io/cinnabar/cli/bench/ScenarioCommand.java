@@ -156,7 +156,7 @@ abstract class ScenarioCommand implements Callable<Integer> {
                 new SystemSettings(systemName, cluster, workerCount, clientPropertiesFile, !isBatchingDisabled),
                 clientInterface,
                 settings,
-                workload.createTimetable(settings),
+                scenario.adaptTimetable(workload.createTimetable(settings)),
                 workload.stateBytes,
                 workload.commandRate,
                 readShare,
