@@ -5,28 +5,42 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** The stations of a set of routes. A station is identified by its code. Immutable. */
 final class StationIndex {
-    private final Map<String, Set<TripRoute>> routesByCode = new HashMap<>();
+    interface JourneyConsumer {
+        /** {@code routeIndex} is an index of {@link #getRoutes}. */
+        void accept(int routeIndex, int fromStop, int toStop);
+    }
+
+    private static final long[] NO_CALLS = {};
+
+    private final List<TripRoute> routes;
+
+    // A station's calls in ascending order, each with the index of its route in the high half and that of its stop in
+    // the low.
+    private final Map<String, long[]> pickupsByCode;
+    private final Map<String, long[]> dropOffsByCode;
+
     private final Map<String, Set<String>> codesByFoldedText = new HashMap<>();
     private final Map<String, Set<String>> codesByName = new HashMap<>();
 
     /** For each code, how many calls have each name. */
     private final Map<String, Map<String, Integer>> nameCountsByCode = new HashMap<>();
 
-    StationIndex(Set<TripRoute> routes) {
+    StationIndex(Set<TripRoute> routeSet) {
+        routes = List.copyOf(routeSet);
+        pickupsByCode = groupCalls(routes, TripRoute.Call::pickupAllowed);
+        dropOffsByCode = groupCalls(routes, TripRoute.Call::dropOffAllowed);
         for (TripRoute route : routes) {
             for (TripRoute.Call call : route.getCalls()) {
-                routesByCode
-                        .computeIfAbsent(call.code(), unused -> new HashSet<>())
-                        .add(route);
                 nameCountsByCode
                         .computeIfAbsent(call.code(), unused -> new TreeMap<>())
                         .merge(call.name(), 1, Integer::sum);
@@ -43,7 +57,7 @@ final class StationIndex {
 
     /** Returns the code of the station that {@code text} names, or throws {@link UnresolvedNameException}. */
     String resolveStation(String text) {
-        if (routesByCode.containsKey(text)) {
+        if (nameCountsByCode.containsKey(text)) {
             return text;
         }
         Set<String> codes = codesByFoldedText.getOrDefault(StopNames.foldText(text), Set.of());
@@ -61,13 +75,23 @@ final class StationIndex {
         return codes.iterator().next();
     }
 
-    /** Returns the routes that call at both stations, in either order. */
-    List<TripRoute> listCommonRoutes(String firstCode, String secondCode) {
-        Set<TripRoute> first = routesByCode.getOrDefault(firstCode, Set.of());
-        Set<TripRoute> second = routesByCode.getOrDefault(secondCode, Set.of());
-        List<TripRoute> routes = new ArrayList<>(first.size() < second.size() ? first : second);
-        routes.retainAll(first.size() < second.size() ? second : first);
+    List<TripRoute> getRoutes() {
         return routes;
+    }
+
+    /** Passes each pickup at {@code fromCode} with its route's next drop-off at {@code toCode}, unless another pickup is between them. */
+    void forEachJourney(String fromCode, String toCode, JourneyConsumer consumer) {
+        long[] pickups = pickupsByCode.getOrDefault(fromCode, NO_CALLS);
+        int pickupIndex = 0;
+        for (long dropOff : dropOffsByCode.getOrDefault(toCode, NO_CALLS)) {
+            long pickup = -1;
+            while (pickupIndex < pickups.length && pickups[pickupIndex] < dropOff) {
+                pickup = pickups[pickupIndex++];
+            }
+            if (pickup >> Integer.SIZE == dropOff >> Integer.SIZE) {
+                consumer.accept((int) (pickup >> Integer.SIZE), (int) pickup, (int) dropOff);
+            }
+        }
     }
 
     /** Returns the stations by code, each with the name that most routes give it. */
@@ -80,6 +104,23 @@ final class StationIndex {
                 zonesByCode.get(code))));
         stations.sort(Comparator.comparing(NamedStation::code));
         return stations;
+    }
+
+    private static Map<String, long[]> groupCalls(List<TripRoute> routes, Predicate<TripRoute.Call> filter) {
+        Map<String, LongStream.Builder> builders = new HashMap<>();
+        for (int routeIndex = 0; routeIndex < routes.size(); routeIndex++) {
+            List<TripRoute.Call> calls = routes.get(routeIndex).getCalls();
+            for (int stopIndex = 0; stopIndex < calls.size(); stopIndex++) {
+                if (filter.test(calls.get(stopIndex))) {
+                    builders.computeIfAbsent(calls.get(stopIndex).code(), unused -> LongStream.builder())
+                            .add((long) routeIndex << Integer.SIZE | stopIndex);
+                }
+            }
+        }
+        Map<String, long[]> callsByCode = new HashMap<>();
+        builders.forEach(
+                (code, builder) -> callsByCode.put(code, builder.build().toArray()));
+        return callsByCode;
     }
 
     private static void addCode(Map<String, Set<String>> codesByText, String text, String code) {

@@ -1,7 +1,5 @@
 package io.cinnabar.client.named;
 
-import static java.util.Objects.requireNonNull;
-
 import io.cinnabar.protocol.inventory.TimetableRevisions;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -57,6 +55,7 @@ final class TripIndex {
     /** The runs of one route by start time, and the range of their times at each stop relative to that. */
     private static final class RouteRuns {
         final List<TripRun> runs;
+        final long[] startTimes;
         final long[] minOffsets;
         final long[] maxOffsets;
 
@@ -64,6 +63,7 @@ final class TripIndex {
             runs = unsorted.stream()
                     .sorted(Comparator.comparingLong(TripRun::startTime))
                     .toList();
+            startTimes = runs.stream().mapToLong(TripRun::startTime).toArray();
             minOffsets = new long[runs.get(0).getRoute().getCalls().size()];
             maxOffsets = new long[minOffsets.length];
             Arrays.fill(minOffsets, Long.MAX_VALUE);
@@ -79,7 +79,7 @@ final class TripIndex {
         /** Adds the runs that leave {@code fromStop} at {@code first} or later, and before {@code endTime}. */
         void addCandidates(int fromStop, int toStop, Position first, long endTime, List<Candidate> candidates) {
             int index = findFirstRun(first.boardingTime - maxOffsets[fromStop]);
-            for (; index < runs.size() && runs.get(index).startTime() + minOffsets[fromStop] < endTime; index++) {
+            for (; index < startTimes.length && startTimes[index] + minOffsets[fromStop] < endTime; index++) {
                 TripRun run = runs.get(index);
                 Position position = new Position(run.getLeaveTime(fromStop), run.segmentKey(), fromStop);
                 if (position.boardingTime < endTime && position.compareTo(first) >= 0) {
@@ -90,9 +90,9 @@ final class TripIndex {
 
         private int findFirstRun(long minStartTime) {
             int low = 0;
-            for (int high = runs.size(); low < high; ) {
+            for (int high = startTimes.length; low < high; ) {
                 int middle = (low + high) >>> 1;
-                if (runs.get(middle).startTime() < minStartTime) {
+                if (startTimes[middle] < minStartTime) {
                     low = middle + 1;
                 } else {
                     high = middle;
@@ -106,6 +106,7 @@ final class TripIndex {
     private final List<List<TripRun>> runsByPartition;
     private final Map<TripRoute, RouteRuns> runsByRoute;
     private final StationIndex stations;
+    private final RouteRuns[] runsByRouteIndex;
     private final long byteCount;
 
     private TripIndex(
@@ -118,6 +119,7 @@ final class TripIndex {
         this.runsByPartition = runsByPartition;
         this.runsByRoute = runsByRoute;
         this.stations = stations;
+        runsByRouteIndex = stations.getRoutes().stream().map(runsByRoute::get).toArray(RouteRuns[]::new);
         this.byteCount = byteCount;
     }
 
@@ -166,22 +168,16 @@ final class TripIndex {
     List<Candidate> findCandidates(TripQuery query) {
         String fromCode = stations.resolveStation(query.from());
         String toCode = stations.resolveStation(query.to());
-        Position first = new Position(toCeilingMillis(query.departsAfter()), Long.MIN_VALUE, 0);
-        if (query.cursor() != null) {
-            first = Collections.max(List.of(first, Position.parse(query.cursor())));
-        }
+        Position start = new Position(toCeilingMillis(query.departsAfter()), Long.MIN_VALUE, 0);
+        Position first =
+                query.cursor() == null ? start : Collections.max(List.of(start, Position.parse(query.cursor())));
         long endTime = toCeilingMillis(query.departsBefore());
         List<Candidate> candidates = new ArrayList<>();
-        for (TripRoute route : stations.listCommonRoutes(fromCode, toCode)) {
-            for (int fromStop = 0; fromStop < route.getCalls().size(); fromStop++) {
-                TripRoute.Call call = route.getCalls().get(fromStop);
-                int toStop =
-                        call.pickupAllowed() && call.code().equals(fromCode) ? route.findToStop(fromStop, toCode) : -1;
-                if (toStop >= 0) {
-                    requireNonNull(runsByRoute.get(route)).addCandidates(fromStop, toStop, first, endTime, candidates);
-                }
-            }
-        }
+        stations.forEachJourney(
+                fromCode,
+                toCode,
+                (routeIndex, fromStop, toStop) ->
+                        runsByRouteIndex[routeIndex].addCandidates(fromStop, toStop, first, endTime, candidates));
         candidates.sort(Comparator.comparing(Candidate::position));
         return List.copyOf(candidates.subList(0, Math.min(candidates.size(), query.limit() + 1)));
     }

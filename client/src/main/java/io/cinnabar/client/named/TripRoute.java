@@ -15,34 +15,24 @@ final class TripRoute {
 
     private final List<Call> calls;
     private final int hash;
+    private final boolean hasRepeatedCode;
 
     TripRoute(List<Call> calls) {
         this.calls = calls;
         hash = calls.hashCode();
+        hasRepeatedCode = calls.stream().map(Call::code).distinct().count() < calls.size();
     }
 
     List<Call> getCalls() {
         return calls;
     }
 
-    /** Returns the call at which a trip from {@code fromStop} ends, or -1 if there is none or a later call can start it. */
-    int findToStop(int fromStop, String toCode) {
-        String fromCode = calls.get(fromStop).code;
-        for (int index = fromStop + 1; index < calls.size(); index++) {
-            Call call = calls.get(index);
-            if (call.dropOffAllowed && call.code.equals(toCode)) {
-                return index;
-            }
-            if (call.pickupAllowed && call.code.equals(fromCode)) {
-                break;
-            }
-        }
-        return -1;
-    }
-
     /** Returns the text that selects exactly this call. */
     String formatCall(int stopIndex) {
         String code = calls.get(stopIndex).code;
+        if (!hasRepeatedCode) {
+            return code;
+        }
         int callCount = 0;
         int callNumber = 0;
         for (int index = 0; index < calls.size(); index++) {

@@ -56,7 +56,7 @@ record TripRun(long segmentKey, int definitionHash, int epochDay, long startTime
             LongBuffer arrivalOffsets = LongBuffer.allocate(stops.size());
             LongBuffer leaveOffsets = LongBuffer.allocate(stops.size());
             List<TripRoute.Call> routeCalls = new ArrayList<>(stops.size());
-            addedBytes = 56;
+            addedBytes = 64;
             for (int index = 0; index < stops.size(); index++) {
                 Stop stop = stops.get(index);
                 Instant arrivalTime = stop.arrivalTime();
