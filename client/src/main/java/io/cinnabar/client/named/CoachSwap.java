@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -32,7 +33,8 @@ import java.util.stream.IntStream;
 /**
  * The plan for one swap of a departure's coaches. A line keeps its seats if {@link Coach#isSeatKept} holds for all of
  * them. Any other line gets new seats as a whole, so that its party stays together. If that leaves a line without seats, a
- * second plan replaces only the lost seats, in boarding order.
+ * second plan replaces only the lost seats, in boarding order. A third first copies the seating of each lost coach to a new one of the
+ * same layout, since neither heuristic need find an arrangement of compartments that already exists.
  */
 final class CoachSwap {
     private record BookingLine(Booking booking, BookedLine line) {}
@@ -104,7 +106,67 @@ final class CoachSwap {
         if (assignedSeats.size() < affected.size()) {
             assignedSeats.putAll(planInBoardingOrder(createPlan(bookings), affected));
         }
+        if (assignedSeats.size() < affected.size()) {
+            assignedSeats.putAll(planWithSubstitutes(createPlan(bookings), affected));
+        }
         return affected;
+    }
+
+    /** Returns the seats of all {@code affected} lines, or an empty map. */
+    private Map<BookingLine, List<Seat>> planWithSubstitutes(SeatPlan plan, List<BookingLine> affected) {
+        Map<Seat, Seat> substitutes = matchSubstituteSeats();
+        Map<BookingLine, List<Seat>> seatsByLine = new HashMap<>();
+        List<BookingLine> remaining = new ArrayList<>();
+        for (BookingLine item : affected) {
+            Map<Seat, Seat> keptSeats = mapKeptSeats(item.line);
+            keptSeats.values().removeAll(blockedSeats);
+            List<Seat> seats = item.line.seats().stream()
+                    .map(seat -> keptSeats.getOrDefault(seat, substitutes.get(seat)))
+                    .filter(Objects::nonNull)
+                    .toList();
+            if (seats.size() == item.line.seats().size()) {
+                plan.setTaken(seats, item.line, true);
+                seatsByLine.put(item, seats);
+            } else {
+                remaining.add(item);
+            }
+        }
+        seatsByLine.putAll(planInBoardingOrder(plan, remaining));
+        return seatsByLine.size() == affected.size() ? seatsByLine : Map.of();
+    }
+
+    /** Pairs the seats of each coach whose label is gone with those of an added coach that differs only in its label. */
+    private Map<Seat, Seat> matchSubstituteSeats() {
+        List<Coach> addedCoaches = listUnmatchedCoaches(definition.coaches(), oldCoaches);
+        Map<Seat, Seat> substitutes = new HashMap<>();
+        for (Coach lost : listUnmatchedCoaches(oldCoaches, definition.coaches())) {
+            addedCoaches.stream()
+                    .filter(added -> added.equals(new Coach(
+                            added.label(),
+                            lost.travelClass(),
+                            lost.kind(),
+                            lost.seatLabels(),
+                            lost.seatProperties(),
+                            lost.compartments())))
+                    .findFirst()
+                    .ifPresent(added -> {
+                        addedCoaches.remove(added);
+                        int oldIndex = oldCoaches.indexOf(lost);
+                        int newIndex = definition.coaches().indexOf(added);
+                        IntStream.range(0, lost.seatLabels().size())
+                                .forEach(
+                                        index -> substitutes.put(new Seat(oldIndex, index), new Seat(newIndex, index)));
+                    });
+        }
+        return substitutes;
+    }
+
+    /** Returns a modifiable list of the {@code coaches} whose label is not among {@code others}. */
+    private static List<Coach> listUnmatchedCoaches(List<Coach> coaches, List<Coach> others) {
+        return coaches.stream()
+                .filter(coach ->
+                        others.stream().noneMatch(other -> other.label().equals(coach.label())))
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     /** Returns a plan in which the blocked seats and the seats that {@code bookings} keep are taken. */

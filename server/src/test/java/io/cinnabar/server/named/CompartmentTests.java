@@ -86,6 +86,22 @@ class CompartmentTests extends NamedInventoryTestBase {
     }
 
     @Test
+    void swapForAnEqualCoachWithAnotherLabelPlacesEveryBooking() {
+        buySeats(1, LADIES);
+        // Seated first, these three parties would each enter another compartment.
+        List.of(3, 3, 2).forEach(seatCount -> buySeats(seatCount, SeatCriteria.NONE));
+
+        ReaccommodationReport report = swapCoaches(createSleeper("B", 4));
+
+        assertThat(report.unplaced()).isEmpty();
+        assertThat(report.applied()).isTrue();
+        assertThat(report.moved())
+                .hasSize(4)
+                .allSatisfy(moved -> assertThat(listSeats(moved.linesAfter().getFirst()))
+                        .isEqualTo(listSeats(moved.linesBefore().getFirst())));
+    }
+
+    @Test
     void moveKeepsEachLinesCriteriaAsItsDryRunForecasts() {
         assertThat(buySeats(2, WHOLE)).hasSize(4);
         List.of(LADIES, MEN, WHEELCHAIR).forEach(criteria -> buySeats(1, criteria));
