@@ -18,19 +18,22 @@ import java.util.stream.IntStream;
 
 /**
  * The {@code disruption} scenario: beside the sales, one Java client moves the passengers of five cancelled trains in turn,
- * and then those of {@code trainCount} trains at once. The measured period is that of the latter, and at least a second.
+ * and then those of {@code trainCount} trains at once. The measured period is that of the latter, and at least
+ * {@code minDuration}.
  */
 public final class Disruption implements Scenario {
     private static final int SINGLE_TRAIN_COUNT = 5;
 
     private final int trainCount;
+    private final Duration minDuration;
     private List<CancelledTrain> trains = List.of();
 
-    public Disruption(int trainCount) {
+    public Disruption(int trainCount, Duration minDuration) {
         if (trainCount < 1) {
             throw new IllegalArgumentException("trainCount=%d is not positive".formatted(trainCount));
         }
         this.trainCount = trainCount;
+        this.minDuration = minDuration;
     }
 
     @Override
@@ -79,8 +82,8 @@ public final class Disruption implements Scenario {
         CpuMeter cpuMeter = new CpuMeter(run.getSystem());
         long startNanos = EpochClock.getNanos();
         double seconds = timeMoves(run, disruptions, trains.subList(SINGLE_TRAIN_COUNT, trains.size()));
-        Window window = run.waitForWindow(
-                startNanos, Math.max(EpochClock.getNanos(), startNanos + EpochClock.NANOS_PER_SECOND));
+        Window window =
+                run.waitForWindow(startNanos, Math.max(EpochClock.getNanos(), startNanos + minDuration.toNanos()));
         return new Measurement(
                 window,
                 cpuMeter.describeUsage()

@@ -228,9 +228,16 @@ public final class BenchCommand {
         @Option(names = "--cancelled-trains", description = "How many trains, of 1000 bookings each, move at once.")
         int cancelledTrainCount = 500;
 
+        @Option(
+                names = "--duration",
+                converter = Quantities.Time.class,
+                defaultValue = "1s",
+                description = "The measured time, if the moves end sooner.")
+        Duration minDuration;
+
         @Override
         Scenario createScenario() {
-            return new Disruption(cancelledTrainCount);
+            return new Disruption(cancelledTrainCount, minDuration);
         }
     }
 

@@ -67,6 +67,20 @@ class LinkBenchmarksIT {
     }
 
     @Test
+    void searchChecksItsAnswersAgainstTheTimetable() throws Exception {
+        JsonNode report = runBenchmark("search --details=500 --search-rate=100");
+
+        assertThat(report.get("trips_per_search").asDouble()).isGreaterThanOrEqualTo(1);
+    }
+
+    @Test
+    void disruptionMovesEveryPassenger() throws Exception {
+        JsonNode report = runBenchmark("disruption --details=500 --cancelled-trains=2");
+
+        assertThat(report.get("moved_passengers").asLong()).isEqualTo(2000);
+    }
+
+    @Test
     void runningClusterReportsItsResidentMemory() throws Exception {
         Path clusterDirectory = directory.resolve("cluster");
         ClusterFormatter.format(clusterDirectory, EmbeddedCluster.findFreeAddresses(3), false);
