@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipTests {
     private static final int SEED_COUNT = Integer.getInteger("cinnabar.membershipSeedCount", 12);
@@ -224,6 +225,25 @@ class MembershipTests {
         assertThat(getReplica(2).raft.getVotingState()).isEqualTo(VotingState.STALE);
         assertThat(getReplica(3).raft.getMembership().getRemovedIds().contains(3))
                 .isTrue();
+        assertThat(cluster.getLeader()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the two cannot be told from an intact majority", withExceptions = AssertionError.class)
+    void imageFromBeforeAChangeAndARemovedVoterElectNoLeaderAlone() {
+        startCluster(3);
+        TestReplica added = cluster.addReplica();
+        cluster.isolate(List.of(getReplica(3)));
+        cluster.run(1_000);
+        TestDisk image = getReplica(2).disk.createImage();
+        changeVoters(ReplicaSet.of(1, 2, added.id));
+        List.of(leader, added).forEach(cluster::kill);
+        cluster.run(1_000);
+
+        cluster.restart(getReplica(2), image);
+        cluster.heal();
+        cluster.run(5_000);
+
         assertThat(cluster.getLeader()).isNull();
     }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two followers and 32 readers, on a log that commits an entry at each step. */
 class ReaderTreeTests {
@@ -90,6 +91,21 @@ class ReaderTreeTests {
         }
 
         assertThat(follower.sentEntryCount).isEqualTo(WINDOW_ENTRY_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a reader keeps any publisher that sends entries", withExceptions = AssertionError.class)
+    void readersReturnToAFollowerThatWasCutOff() {
+        startMembers();
+        runSteps(1000);
+        List<Member> readers = members.subList(FOLLOWER_COUNT, MEMBER_COUNT);
+        members.getFirst().isIsolated = true;
+        runSteps(1000);
+
+        members.getFirst().isIsolated = false;
+        runSteps(4000);
+
+        assertThat(readers).anyMatch(reader -> reader.subscriber.getPublisherId() == 0);
     }
 
     private void assertReadersAreCurrent() {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Full disks on a majority. The simulator fails a test in which a running replica exits for lack of space. */
 class FullDiskScenarioTests {
@@ -117,6 +118,19 @@ class FullDiskScenarioTests {
         scenario.buySeat(leader, 0);
         scenario.checkPurchased(kept);
         assertThat(scenario.getMachines()).allMatch(machine -> machine.getStartCount() == 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each generation of the metadata is a new file", withExceptions = AssertionError.class)
+    void followersWithoutAFreeInodeElectALeader() {
+        SimulatedMachine leader = scenario.getLeader();
+        List<SimulatedMachine> followers = scenario.listFollowers();
+        followers.forEach(machine -> machine.getDisk().setMaxFileCount(0));
+
+        leader.kill();
+        scenario.runMillis(10_000);
+
+        assertThat(scenario.cluster.findLeader()).isNotNull();
     }
 
     @Test
