@@ -273,7 +273,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             return hasCommand(array, offset) ? findNewBookingId(array, getContentOffset(array, offset)) : NO_OFFSET;
         }
         int bodyOffset = Envelope.getCommandBodyOffset(array, offset);
-        boolean isSale = array[bodyOffset] == Opcode.HOLD.ordinal() || array[bodyOffset] == Opcode.BUY.ordinal();
+        boolean isSale = array[bodyOffset] == Opcode.HOLD.getCode() || array[bodyOffset] == Opcode.BUY.getCode();
         return isSale ? bodyOffset + 1 : NO_OFFSET;
     }
 
