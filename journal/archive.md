@@ -22,6 +22,10 @@ such an archive, and its archiver copies the log but takes no further base.
 With three replicas at 195,000 commands/s on an overloaded shared machine, the archive was 150 to 213 ms behind in five
 samples. `verify faults` runs an archiver throughout, restores from it, and compares the digest with the cluster's.
 
+Two runs of `verify faults --replicas 3 --seconds 180 --rate 1000` passed with the archive and the folding consumer: seed 3601, and
+seed 3602 with `--disk-size 1200MB`. The manual's procedures ran on three replicas with TLS and the VIA Rail timetable. A day's rows summed to
+the manifests' 13 sold seats. The undoing of a `retire` ended at the manifest, so the reload and the resale were added and run.
+
 | Not built | Why |
 |---|---|
 | Tombstones in place of `--old-disks-erased` | A disk that can take a tombstone can be erased, and the dangerous one can take neither. |

@@ -72,3 +72,6 @@ Three replicas on 12 cores of an overloaded shared machine, so the times are rou
 
 At 195,000 commands/s each replica wrote 43 bytes of events for a command. A cold Java consumer of indexed events fell 2.4 s behind,
 caught up at 285,000 events/s, and then lagged by a median of 198 ms, while a command took a median of 78 ms.
+
+At 20,000 commands/s on that machine, in one run, the events took 50.5 bytes for a command. A consumer of indexed events got them
+a median of 9 ms after their log time, and 99% within 34 ms.
