@@ -84,3 +84,10 @@ before the checkpoint is complete; neither is built.
 
 With 5 GB preloaded the disks sufficed. The replica received 8.4 GB in 29 s and had caught up after 55 s, but did not meet the
 criteria in two minutes. At 86 MB/s of log it kept falling out of the leader's tail, as it had before it was killed.
+
+## Question for separate machines, for release 0.3.0
+
+On one machine five logs share a disk and the links are loopback, and the feed's writes and fetches have changed since the last runs on separate
+machines. With a disk and 8 cores for each replica, and TLS: what are the times and the survivors' worst second for the standard rejoin, tickets,
+an empty disk, a short outage and 15 GB; the latency, the highest rate and the gap of a failover; and does the loss of a whole site stop sales for under
+700 ms? Five replicas and two generators answer that.
