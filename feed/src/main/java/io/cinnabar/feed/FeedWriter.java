@@ -10,16 +10,14 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Queues the events of applied entries, and decides when background tasks write and sync them. A sync runs beside the
- * writes, so that it adds nothing to a consumer's lag. Confined to core.
+ * writes, so that it adds nothing to a consumer's lag. Each block is synced, since the log's syncs queue behind whatever
+ * one sync flushes; see journal/peak-throughput.md. Confined to core.
  */
 final class FeedWriter {
     /** While nothing waits for them, events are written this often. */
     private static final long WRITE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long FULL_DISK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    /** Bounds what a snapshot must wait for, and what the log's syncs queue behind. */
-    private static final int MAX_UNSYNCED_BLOCK_COUNT = 16;
 
     /** The memory of a queued entry without events. */
     private static final int ENTRY_BYTES = 96;
@@ -167,7 +165,7 @@ final class FeedWriter {
                 && written != null
                 && (durableIndex < Math.min(demandedDurableIndex, written.index())
                         || !syncCallbacks.isEmpty()
-                        || unsyncedBytes >= (long) MAX_UNSYNCED_BLOCK_COUNT * context.settings.blockBytes())) {
+                        || unsyncedBytes >= context.settings.blockBytes())) {
             startSync(written.index());
         }
     }
