@@ -38,7 +38,7 @@ public record EngineSettings(
             /* workerCount= */ 8,
             /* quantum= */ 4096,
             /* spinCount= */ 30,
-            /* requestsPerWorker= */ 1024,
+            /* requestsPerWorker= */ 256,
             /* steadyWorkerCount= */ computeSteadyWorkerCount(
                     Runtime.getRuntime().availableProcessors()),
             /* windowBytes= */ 4L << 20,
