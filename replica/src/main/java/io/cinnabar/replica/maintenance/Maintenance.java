@@ -193,7 +193,10 @@ public final class Maintenance {
             }
             return;
         }
-        if (!view.isGapDurable()) {
+        // A further skip can wait for the very space that the deletion frees.
+        boolean hasEarlierGap = !recovery.isRepairing()
+                && storage.log().getFirstIndex() > store.getPoint().index() + 1;
+        if (!view.isGapDurable() && !hasEarlierGap) {
             return;
         }
         if (recovery.isRepairing()) {

@@ -343,7 +343,12 @@ public final class CheckpointStore implements AutoCloseable {
             if (writer.isClosed() || checkpoint.getPoint().index() < getPoint().index()) {
                 return false;
             }
-            replaceManifest(name, checkpoint);
+            try {
+                replaceManifest(name, checkpoint);
+            } catch (DiskFullException e) {
+                dataFiles.countRefusedWrite();
+                throw e;
+            }
             if (name.equals(MANIFEST_NAME)) {
                 setCurrent(checkpoint);
                 // Closing the writer under the lock keeps a concurrent saveProgress from publishing older images.

@@ -88,6 +88,20 @@ final class CheckpointFaultTests {
     }
 
     @Test
+    void manifestThatDoesNotFitCountsAsARefusedWrite() {
+        CheckpointStore store = restoreStore();
+        try (Checkpoint base = store.acquire();
+                CheckpointWriter writer = store.createWriter(base, new LogPoint(NEXT_INDEX, 1, 0, 100), 1)) {
+            disk.setCapacityBytes(disk.getUsedBytes());
+
+            assertThat(catchThrowable(() -> writer.saveProgress(writer.getPoint())))
+                    .hasMessageContaining("checkpoint.index.tmp");
+        }
+
+        assertThat(store.getRefusedWriteCount()).isEqualTo(1);
+    }
+
+    @Test
     void flippedBitIsInUnusedBytesOrNamesItsFileAndIsRepaired() {
         int detectedCount = 0;
         for (int trial = 0; trial < 500; trial++) {

@@ -8,6 +8,8 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.verification.simulation.client.Attempt;
+import io.cinnabar.verification.simulation.cluster.EventQueue;
+import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -85,10 +87,7 @@ class TransferProgressScenarioTests {
         scenario.waitUntil(() -> Scenario.hasReached(subject, "read_demanded_details"));
         sales.cancelSales(index -> index > 10);
         waitUntilSourcesDrop(cancelled);
-        scenario.network.setBulkBytesPerSecond(Long.MAX_VALUE);
-        scenario.network.setBulkBlocked(false);
-        scenario.listOthers(List.of(subject))
-                .forEach(source -> scenario.network.resetConnection(source.getId(), subject.getId()));
+        restoreBulkLinks();
         scenario.waitUntil(read::isAnswered);
 
         assertThat(read.hasResults()).isTrue();
@@ -162,6 +161,46 @@ class TransferProgressScenarioTests {
     }
 
     @Test
+    void receiverCollectsWhileItsCommitWaitsForEntriesOnAShortDisk() {
+        createScenario(12_000, createProfile().setRetentionKib(600).setCacheKib(64), /* seed= */ 8);
+        receiveMostDetails(/* capacityBytes= */ Long.MAX_VALUE);
+        DetailedSales.Sale omitted = sales.listSales().getLast();
+        sales.cancelSales(index -> index < 60);
+        scenario.runMillis(200);
+        subject.stall(ExecutorKind.LOG, 8 * EventQueue.SECOND);
+        sales.buySeats(24);
+        sales.cancelSales(index -> index < 40);
+        waitUntilSourcesDrop(omitted);
+        restoreBulkLinks();
+        scenario.waitUntil(() -> Scenario.hasReached(subject, "details_received"));
+        assertThat(Scenario.hasReached(subject, "details_omitted"))
+                .as("the commit has begun")
+                .isFalse();
+
+        subject.getDisk().setCapacityBytes(subject.getDisk().getUsedBytes() + 140 * KIB);
+        scenario.waitUntil(this::isSubjectComplete);
+
+        assertThat(subject.getChecker().getFailedTransferCount()).isZero();
+        checkDetailsAfterPowerLoss();
+    }
+
+    /** The saved progress and the log fill the disk, so that neither a manifest nor the next skip can be stored. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_600_000, 1_720_000})
+    void savedProgressIsDeletedWhileASkipWaitsForItsSpace(int capacityBytes) {
+        createScenario(12_000);
+        receiveMostDetails(capacityBytes);
+        sales.cancelSales(index -> index % 4 > 0);
+        sales.buySeats(75);
+        sales.cancelSales(index -> index % 4 > 0);
+        scenario.runMillis(3000);
+
+        restoreBulkLinks();
+
+        checkDetailsAfterPowerLoss();
+    }
+
+    @Test
     void repeatedTransfersDoNotGrowTheChains() {
         scenario =
                 new Scenario(3, new TestProfile().setRoute(RouteChoice.TRANSFER).setCheckpointMillis(600_000));
@@ -203,24 +242,52 @@ class TransferProgressScenarioTests {
         assertThat(subject.getStatus().recovery().remainder()).isNull();
     }
 
+    private static TestProfile createProfile() {
+        return new TestProfile()
+                .setRoute(RouteChoice.TRANSFER)
+                .setCheckpointMillis(500)
+                .setCheckpointLogKib(64)
+                .setRetentionKib(256)
+                .setMinFreeKib(64);
+    }
+
     private void createScenario(int detailsBytes) {
-        scenario = new Scenario(
-                3,
-                new TestProfile()
-                        .setRoute(RouteChoice.TRANSFER)
-                        .setCheckpointMillis(500)
-                        .setCheckpointLogKib(64)
-                        .setRetentionKib(256)
-                        .setMinFreeKib(64));
+        createScenario(detailsBytes, createProfile(), /* seed= */ 1);
+    }
+
+    private void createScenario(int detailsBytes, TestProfile profile, long seed) {
+        scenario = new Scenario(3, profile, seed);
         subject = scenario.listFollowers().getFirst();
         sales = new DetailedSales(scenario, detailsBytes);
     }
 
     private void missSales() {
         createScenario(12_000);
+        sellDuringOutage();
+    }
+
+    private void sellDuringOutage() {
         scenario.storeCheckpoint();
         subject.kill();
         sales.buySeats(SALE_COUNT);
+    }
+
+    /** Blocks the bulk links once a transfer has 70% of the details. */
+    private void receiveMostDetails(long capacityBytes) {
+        sellDuringOutage();
+        subject.getDisk().setCapacityBytes(capacityBytes);
+        scenario.network.setBulkBytesPerSecond(48 * KIB);
+        subject.start();
+        scenario.waitUntil(subject::isServing);
+        scenario.waitUntil(() -> getFetchedBytes() > sales.getLiveBytes() * 7 / 10);
+        scenario.network.setBulkBlocked(true);
+    }
+
+    private void restoreBulkLinks() {
+        scenario.network.setBulkBytesPerSecond(Long.MAX_VALUE);
+        scenario.network.setBulkBlocked(false);
+        scenario.listOthers(List.of(subject))
+                .forEach(source -> scenario.network.resetConnection(source.getId(), subject.getId()));
     }
 
     private void startSlowTransfer() {
