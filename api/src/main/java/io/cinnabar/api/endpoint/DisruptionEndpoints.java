@@ -81,6 +81,9 @@ final class DisruptionEndpoints {
     }
 
     private Disruptions getDisruptions(Request request) {
-        return inventory.withTokenName(request.caller().tokenName()).getDisruptions();
+        return inventory
+                .withTokenName(request.caller().tokenName())
+                .getDisruptions()
+                .withExecutor(request.eventLoop());
     }
 }

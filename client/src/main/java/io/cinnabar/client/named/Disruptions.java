@@ -16,12 +16,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a control room does about a disruption. Everything needs the admin role, and works while sales are closed.
- * Thread-safe and asynchronous, with the failures of {@link NamedInventory}.
+ * Thread-safe and asynchronous, with the failures of {@link NamedInventory}. One inventory runs four moves or swaps at a time, and queues the others.
  */
 public final class Disruptions {
     public static final int MAX_TARGET_COUNT = 16;
@@ -35,10 +36,19 @@ public final class Disruptions {
 
     private final OperationSubmitter submitter;
     private final DefinitionCache cache;
+    private final DisruptionQueue queue;
+    private final Executor executor;
 
-    Disruptions(OperationSubmitter submitter, DefinitionCache cache) {
+    Disruptions(OperationSubmitter submitter, DefinitionCache cache, DisruptionQueue queue, Executor executor) {
         this.submitter = submitter;
         this.cache = cache;
+        this.queue = queue;
+        this.executor = executor;
+    }
+
+    /** Returns an instance that starts a queued move or swap on {@code newExecutor}. */
+    public Disruptions withExecutor(Executor newExecutor) {
+        return new Disruptions(submitter, cache, queue, newExecutor);
     }
 
     /**
@@ -82,10 +92,8 @@ public final class Disruptions {
     public CompletableFuture<NamedResult<ReaccommodationReport>> swapCoaches(
             DepartureId departure, List<Coach> coaches, boolean isDryRun) {
         List<Coach> coachesCopy = List.copyOf(coaches);
-        return runAttempts(
-                unused -> DepartureView.read(submitter, departure)
-                        .thenCompose(view -> new CoachSwap(view, coachesCopy).run(isDryRun)),
-                1);
+        return submitRun(unused -> DepartureView.read(submitter, departure)
+                .thenCompose(view -> new CoachSwap(view, coachesCopy).run(isDryRun)));
     }
 
     /**
@@ -110,7 +118,7 @@ public final class Disruptions {
                 List.copyOf(targets),
                 bookingIds == null ? Set.of() : Set.copyOf(bookingIds),
                 isDryRun);
-        return runAttempts(move::runPass, 1)
+        return submitRun(move::runPass)
                 .thenApply(result -> {
                     if (result.rejection() != null && move.hasSubmitted()) {
                         throw new RejectedExecutionException(result.rejection().message());
@@ -119,6 +127,10 @@ public final class Disruptions {
                 })
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         move.hasSubmitted() ? submitter.markOutcomeUnknown(Futures.unwrapFailure(failure)) : failure));
+    }
+
+    private CompletableFuture<NamedResult<ReaccommodationReport>> submitRun(Attempt attempt) {
+        return queue.submitRun(executor, () -> runAttempts(attempt, 1));
     }
 
     private static CompletableFuture<NamedResult<ReaccommodationReport>> runAttempts(

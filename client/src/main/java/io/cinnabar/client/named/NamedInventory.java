@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public final class NamedInventory {
     private final DefinitionCache cache;
     private final BookingFinder bookings;
     private final CommandExecutor commands;
+    private final DisruptionQueue disruptionQueue;
     private final int listHash;
 
     /**
@@ -47,12 +49,18 @@ public final class NamedInventory {
     }
 
     public NamedInventory(OperationSubmitter submitter, long cacheCapacityBytes, DefinitionReadScheduler scheduler) {
-        this(submitter, new DefinitionCache(submitter, cacheCapacityBytes, scheduler), Fingerprints.NO_LIST_HASH);
+        this(
+                submitter,
+                new DefinitionCache(submitter, cacheCapacityBytes, scheduler),
+                new DisruptionQueue(),
+                Fingerprints.NO_LIST_HASH);
     }
 
-    private NamedInventory(OperationSubmitter submitter, DefinitionCache cache, int listHash) {
+    private NamedInventory(
+            OperationSubmitter submitter, DefinitionCache cache, DisruptionQueue disruptionQueue, int listHash) {
         this.submitter = submitter;
         this.cache = cache;
+        this.disruptionQueue = disruptionQueue;
         this.listHash = listHash;
         this.bookings = new BookingFinder(submitter, cache);
         this.commands = new CommandExecutor(submitter, cache, bookings);
@@ -60,7 +68,7 @@ public final class NamedInventory {
 
     /** Returns an inventory that shares this one's definitions. {@code replacement} must reach the same cluster. */
     public NamedInventory withSubmitter(OperationSubmitter replacement) {
-        return new NamedInventory(replacement, cache, listHash);
+        return new NamedInventory(replacement, cache, disruptionQueue, listHash);
     }
 
     /** Returns an inventory with {@link OperationSubmitter#withTokenName}. */
@@ -73,7 +81,7 @@ public final class NamedInventory {
      * id to the whole list.
      */
     public NamedInventory withEnclosingList(List<? extends Command.DepartureCommand> items) {
-        return new NamedInventory(submitter, cache, Fingerprints.computeListHash(items));
+        return new NamedInventory(submitter, cache, disruptionQueue, Fingerprints.computeListHash(items));
     }
 
     /** Holds seats under a booking id that equals {@code requestId}, so the call is safe to repeat. */
@@ -216,7 +224,7 @@ public final class NamedInventory {
     }
 
     public Disruptions getDisruptions() {
-        return new Disruptions(submitter, cache);
+        return new Disruptions(submitter, cache, disruptionQueue, ForkJoinPool.commonPool());
     }
 
     /** Accepts every reference that the booking has ever had. */

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /**
@@ -26,12 +25,7 @@ import java.util.stream.IntStream;
  * what remains to do, so a repeated or concurrent run moves no booking twice.
  */
 final class PassengerMove {
-    private static final int MAX_BATCH_SIZE = 128;
-
-    /** The runs of a process share this many commands in flight, which bounds the delay that they add to other sales. */
-    private static final int MAX_IN_FLIGHT_COUNT = 4096;
-
-    private static final AtomicInteger ACTIVE_PASS_COUNT = new AtomicInteger();
+    private static final int BATCH_SIZE = 128;
 
     private static final Set<Cause> CONCURRENT_CHANGES = Set.of(
             Cause.VERSION_MISMATCH,
@@ -83,13 +77,6 @@ final class PassengerMove {
 
     /** Tries each remaining booking. Unless it {@code isLast}, a concurrent change is rejected with {@code DEFINITION_CHANGED}. */
     CompletableFuture<NamedResult<ReaccommodationReport>> runPass(boolean isLast) {
-        ACTIVE_PASS_COUNT.incrementAndGet();
-        return completedFuture(isLast)
-                .thenCompose(this::placeRemaining)
-                .whenComplete((result, failure) -> ACTIVE_PASS_COUNT.decrementAndGet());
-    }
-
-    private CompletableFuture<NamedResult<ReaccommodationReport>> placeRemaining(boolean isLast) {
         CompletableFuture<List<MoveTarget>> targets = Futures.collectAll(targetIds.stream()
                 .map(id -> MoveTarget.read(submitter, id, isDryRun))
                 .toList());
@@ -135,9 +122,8 @@ final class PassengerMove {
                 .filter(candidate -> candidate.booking.status() == BookingStatus.PURCHASED && !candidate.hasChanged())
                 .toList();
         CompletableFuture<?> batches = completedFuture(true);
-        int batchSize = Math.max(1, Math.min(MAX_BATCH_SIZE, MAX_IN_FLIGHT_COUNT / ACTIVE_PASS_COUNT.get()));
-        for (int index = 0; index < eligible.size(); index += batchSize) {
-            List<Candidate> batch = eligible.subList(index, Math.min(index + batchSize, eligible.size()));
+        for (int index = 0; index < eligible.size(); index += BATCH_SIZE) {
+            List<Candidate> batch = eligible.subList(index, Math.min(index + BATCH_SIZE, eligible.size()));
             batches = batches.thenCompose(unused -> placeBatch(source, target, batch));
         }
         return batches.thenApply(unused -> candidates.stream()
