@@ -137,7 +137,7 @@ public final class HttpSession implements Session {
             }
             Exchange exchange = waitingExchanges.removeFirst();
             if (!exchange.failIfTimedOut()) {
-                eventLoop.addRequestCount(1);
+                eventLoop.addRequestCount(exchange.countCommands());
                 pool.sendRequest(exchange.createRequest(), exchange);
             }
         }
@@ -193,6 +193,11 @@ public final class HttpSession implements Session {
                     EmptyHttpHeaders.INSTANCE);
         }
 
+        /** As in a replica, only commands make the event loop poll at intervals, which would add up to 4 ms to a read. */
+        int countCommands() {
+            return call.isCommand() ? 1 : 0;
+        }
+
         boolean failIfTimedOut() {
             boolean isTimedOut = System.nanoTime() - startNanos > requestTimeoutNanos;
             if (isTimedOut) {
@@ -203,7 +208,7 @@ public final class HttpSession implements Session {
 
         @Override
         public void onResponse(int status, byte[] body) {
-            eventLoop.addRequestCount(-1);
+            eventLoop.addRequestCount(-countCommands());
             try {
                 if (status == ConnectionPool.NO_RESPONSE) {
                     isOutcomeUnknown = true;

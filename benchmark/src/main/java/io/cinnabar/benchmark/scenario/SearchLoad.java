@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record SearchLoad(double searchRate, Duration interval, Duration duration) implements Scenario {
     private static final int RAMP_STEP_COUNT = 15;
-    private static final int CONNECTIONS_PER_THREAD = 64;
+    private static final int CONNECTIONS_PER_THREAD = 256;
 
     public SearchLoad {
         if (!(searchRate > 0) || interval.toSeconds() < 1) {

@@ -5,22 +5,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
-/** Runs one {@link TripIndexUpdate} at a time. All callers that arrive during it share the next. Thread-safe. */
+/** Keeps a {@link TripIndex} current. Checks of its revisions overlap, but one {@link TripIndexUpdate} runs at a time. Thread-safe. */
 final class SharedTripIndex {
     private static final long TOO_LARGE_BACKOFF_NANOS = Duration.ofMinutes(1).toNanos();
 
-    private record Round(CompletableFuture<TripIndex> result, Executor executor) {}
+    /** With only one, a search would wait for the rest of the running check before its own. */
+    private static final int MAX_RUNNING_CHECK_COUNT = 8;
 
     private final OperationSubmitter submitter;
     private final TripIndexUpdate.Scope scope;
+    private final SharedRead<TripIndex> checks = new SharedRead<>(MAX_RUNNING_CHECK_COUNT, this::checkIndex);
+    private final SharedRead<TripIndex> updates = new SharedRead<>(1, this::updateIndex);
     private volatile TripIndex latest = TripIndex.EMPTY;
-
-    // Guarded by this.
-    private @Nullable Round nextRound;
-    private boolean isRunning;
-    private long backoffEndNanos = System.nanoTime();
+    private volatile long backoffEndNanos = System.nanoTime();
 
     SharedTripIndex(OperationSubmitter submitter, TripIndexUpdate.Scope scope) {
         this.submitter = submitter;
@@ -34,50 +32,27 @@ final class SharedTripIndex {
 
     /** Returns an index with every change that was acknowledged before this call. It completes on {@code executor}. */
     CompletableFuture<TripIndex> readCurrent(Executor executor) {
-        Round round;
-        boolean isIdle;
-        synchronized (this) {
-            if (System.nanoTime() - backoffEndNanos < 0) {
-                return CompletableFuture.failedFuture(new TripIndexUpdate.TooLargeException(scope.maxBytes()));
-            }
-            round = nextRound == null ? new Round(new CompletableFuture<>(), executor) : nextRound;
-            isIdle = !isRunning;
-            isRunning = true;
-            nextRound = isIdle ? null : round;
-        }
-        if (isIdle) {
-            runRound(round);
-        }
-        return round.result.whenCompleteAsync((index, failure) -> {}, executor);
+        return System.nanoTime() - backoffEndNanos < 0
+                ? CompletableFuture.failedFuture(new TripIndexUpdate.TooLargeException(scope.maxBytes()))
+                : checks.readValue(executor);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The last stage passes every outcome to the round's result.
-    private void runRound(Round round) {
-        completedFuture(latest)
-                .thenComposeAsync(
-                        old -> TripIndexUpdate.updateIndex(submitter, round.executor, scope, old), round.executor)
-                .whenComplete((index, failure) -> finishRound(round, index, failure));
+    private CompletableFuture<TripIndex> checkIndex(Executor executor) {
+        return TripIndexUpdate.readRevisions(submitter).thenCompose(revisions -> {
+            TripIndex index = latest;
+            return index.findChangedPartitions(revisions).isEmpty()
+                    ? completedFuture(index)
+                    : updates.readValue(executor);
+        });
     }
 
-    private void finishRound(Round round, TripIndex index, @Nullable Throwable failure) {
-        Round next;
-        synchronized (this) {
+    private CompletableFuture<TripIndex> updateIndex(Executor executor) {
+        return TripIndexUpdate.updateIndex(submitter, executor, scope, latest).whenComplete((index, failure) -> {
             if (failure == null) {
                 latest = index;
             } else if (Futures.unwrapFailure(failure) instanceof TripIndexUpdate.TooLargeException) {
                 backoffEndNanos = System.nanoTime() + TOO_LARGE_BACKOFF_NANOS;
             }
-            next = nextRound;
-            nextRound = null;
-            isRunning = next != null;
-        }
-        if (failure == null) {
-            round.result.complete(index);
-        } else {
-            round.result.completeExceptionally(failure);
-        }
-        if (next != null) {
-            runRound(next);
-        }
+        });
     }
 }

@@ -4,6 +4,7 @@ import io.cinnabar.protocol.inventory.TimetableRevisions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -123,8 +124,12 @@ final class TripIndex {
         this.byteCount = byteCount;
     }
 
-    boolean hasRevision(int partition, long revision) {
-        return revisions.length > 0 && revisions[partition] == revision;
+    BitSet findChangedPartitions(long[] currentRevisions) {
+        BitSet changed = new BitSet();
+        for (int partition = 0; partition < currentRevisions.length; partition++) {
+            changed.set(partition, revisions.length == 0 || revisions[partition] != currentRevisions[partition]);
+        }
+        return changed;
     }
 
     List<TripRun> getRuns(int partition) {

@@ -9,6 +9,7 @@ import io.cinnabar.protocol.inventory.DefinitionLookup;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.TimetableRevisions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -72,18 +73,8 @@ final class TripIndexUpdate {
     /** Returns {@code old} itself if it is current. {@code executor} runs the later steps. */
     static CompletableFuture<TripIndex> updateIndex(
             OperationSubmitter submitter, Executor executor, Scope scope, TripIndex old) {
-        List<CompletableFuture<long[]>> reads = new ArrayList<>();
-        for (int first = 0; first < TimetableRevisions.PARTITION_COUNT; first += Envelope.MAX_KEY_COUNT) {
-            reads.add(submitter.submit(new TimetableRevisions(first), null));
-        }
-        return Futures.collectAll(reads).thenCompose(groups -> {
-            long[] revisions = new long[TimetableRevisions.PARTITION_COUNT];
-            BitSet changed = new BitSet();
-            for (int partition = 0; partition < revisions.length; partition++) {
-                revisions[partition] =
-                        groups.get(partition / Envelope.MAX_KEY_COUNT)[partition % Envelope.MAX_KEY_COUNT];
-                changed.set(partition, !old.hasRevision(partition, revisions[partition]));
-            }
+        return readRevisions(submitter).thenCompose(revisions -> {
+            BitSet changed = old.findChangedPartitions(revisions);
             return changed.isEmpty()
                     ? completedFuture(old)
                     : completedFuture(changed)
@@ -93,6 +84,17 @@ final class TripIndexUpdate {
                                             .run(),
                                     executor);
         });
+    }
+
+    /** Returns the revision of each partition. */
+    static CompletableFuture<long[]> readRevisions(OperationSubmitter submitter) {
+        List<CompletableFuture<long[]>> reads = new ArrayList<>();
+        for (int first = 0; first < TimetableRevisions.PARTITION_COUNT; first += Envelope.MAX_KEY_COUNT) {
+            reads.add(submitter.submit(new TimetableRevisions(first), null));
+        }
+        return Futures.collectAll(reads)
+                .thenApply(
+                        groups -> groups.stream().flatMapToLong(Arrays::stream).toArray());
     }
 
     private CompletableFuture<TripIndex> run() {
