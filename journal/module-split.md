@@ -36,3 +36,10 @@ path in a string.
 Readers and changes of membership took `replica` to 11,321 lines. The package of the readers already depended on the rest only through `ReaderHost`,
 `ReaderRecovery` and the registry, so it became a module above `replica`. The three records that a status shows stayed, and three methods became public.
 Seeds 1 to 12, of which 2, 7 and 12 have readers, keep their fingerprints.
+
+## Omitting a step of "Add an operation"
+
+Each part of an operation was removed alone. The compiler refuses a missing handler, model or row of `OperationCoverageTests`, and tests refuse a missing record, generator, route, OpenAPI path or subcommand.
+Two omissions had no check, and now have one: the manual's pages, and a query in `RandomTraffic`, which lacked 7 of the 14 queries.
+
+The trial opcode, inserted above `HOLD`, failed for another reason than expected: `KeyedStateMachine` compared a code with `HOLD.ordinal()`.

@@ -38,3 +38,17 @@ the version as an invalid replica id; the simulator calls the replica directly a
 `verify simulate --upgrade` mixes versions 6 and 7, finalizes without any check, and goes back afterwards. 1,500 seeds pass. The first long run filled
 the heap, because two simulated replicas answered each other's refused hellos without end. Seed 2744 restored an old `identity` in place beside a new log, and
 showed that the version was then stored on the core thread. Of 100 seeds, 2 fail if the leader keeps old stamps, and 74 if a hello does not raise the version.
+
+## The real 0.2.0
+
+Release 0.2.0 (bd396e42) ran three replicas with TLS, an import, 78 keyed HTTP requests and two from its command line, half of them after its backup. After the documented steps,
+60 reads and every retry had the fields of their first answers, and its holds could be purchased. So did a restart with one erased disk, a restore of the backup, and an upgrade after
+`kill -9` with one replica behind. Its `booking.sh`, `BookingFlow` and 23 subcommands work against 0.3.0.
+
+After all voters were replaced, its client still sold, but `status` reported stopped sales: it takes a replica's id from its position in the list of members. A list with an entry for each removed id
+would serve only that client, so upgrading the command line is a step before the first change.
+
+## Fixtures of format 7
+
+One replica stores no change of membership and no readers, so `StoredClusterTests` records a whole cluster, with the command line's answers. The first version passed with the clock 2,500 days ahead and failed with it 400 days behind:
+the voters keep the reader's registration with the later start time, and so its recorded port. The test now asks the reader directly.
