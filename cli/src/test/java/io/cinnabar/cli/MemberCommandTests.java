@@ -130,6 +130,21 @@ class MemberCommandTests {
     }
 
     @Test
+    void revocationDuringAChangeWaitsOnlyForTheUnstartedReplica() throws IOException {
+        runMember("add", formatAddress(4), formatAddress(5)).assertExitCode(0);
+        startReplicas(4);
+
+        Invocation incomplete = Invocation.run("token", "revoke", directory.toString(), "read", "--timeout=1s");
+
+        assertThat(incomplete.assertExitCode(1).err())
+                .contains("replica 5 at %s did not answer".formatted(addresses.get(4)))
+                .doesNotContain("cluster.properties");
+        startReplicas(5);
+        Invocation.run("token", "revoke", directory.toString(), "read", "--timeout=60s")
+                .assertExitCode(0);
+    }
+
+    @Test
     void forcedVoteAfterAChangeNeedsTheVotersThatTheDiskKnows() throws IOException {
         runMember("add", formatAddress(4), "--replaces=3").assertExitCode(0);
         startReplicas(4);

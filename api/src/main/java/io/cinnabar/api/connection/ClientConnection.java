@@ -129,7 +129,8 @@ final class ClientConnection extends FramedConnection {
         }
         if (request.getRemaining() > 0 && request.readBoolean()) {
             response.writeInt(context.replicaId())
-                    .writeSizedBytes(context.handler().getReaders().encode());
+                    .writeSizedBytes(context.handler().getReaders().encode())
+                    .writeSizedBytes(context.listMembers().encode());
         }
         return response.finish();
     }

@@ -36,7 +36,7 @@
  *       only if bit 0 of the {@code HELLO}'s frame id was set.
  *   <li>16, {@code TOKEN_CHECK}: Before {@code HELLO}: a token's SHA-256 as a hexadecimal string. The response has u8
  *       replica id and u8 is accepted. If a u8 of 1 follows the hash, it also has u8 replica count and i64 generation;
- *       after a second, i32 member id and a sized {@code READERS}.
+ *       after a second, i32 member id, a sized {@code READERS} and a sized {@code MEMBERS}.
  *   <li>18, {@code READERS}: i32 last reader number, and a list of i32 member id, {@code HOST:PORT} and site. It
  *       follows {@code WELCOME} and each change, if bit 1 of the {@code HELLO}'s frame id was set and that number is
  *       not 0. A reader's u8 replica id is 255, and it refuses commands with {@code RECOVERING}.

@@ -8,6 +8,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.server.config.ClusterFile;
@@ -29,6 +30,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -118,23 +121,29 @@ public final class RevocationChecker {
         boolean isAccepted = response.readBoolean();
         int replicaCount = response.readUnsignedByte();
         long generation = response.readLong();
+        Set<Integer> knownIds = IntStream.rangeClosed(1, replicaCount).boxed().collect(Collectors.toSet());
         // The response of release 0.2.0 ends here.
         if (response.getRemaining() > 0) {
             respondingId = response.readInt();
+            ReaderList readers = ReaderList.decode(response.readSizedBytes());
             if (!ReaderIds.isReader(respondingId)) {
-                ReaderList.decode(response.readSizedBytes())
-                        .readers()
+                readers.readers()
                         .forEach(reader -> readersById.put(reader.id(), ReplicaAddress.parse(reader.address())));
             }
+            knownIds =
+                    MemberList.decode(response.readSizedBytes()).addressesById().keySet();
         }
         if (ReaderIds.isReader(replicaId)) {
             return respondingId != replicaId
                     ? Optional.of("is " + ReaderIds.formatName(respondingId))
                     : Optional.of("still accepts it").filter(_ -> isAccepted);
         }
-        if (respondingId != replicaId || replicaCount != cluster.getReplicaIds().size()) {
-            return Optional.of("is replica %d of %d; list every replica, in the order of the ids, in %s"
-                    .formatted(respondingId, replicaCount, clusterDirectory.resolve(ClusterFile.NAME)));
+        // The directory may list more, since a replica knows a new one only once that has connected.
+        if (respondingId != replicaId || !knownIds.stream().allMatch(cluster.getReplicaIds()::contains)) {
+            return Optional.of(
+                    "is replica %d of %d, with replicaIds=%s; list each of them, in the order of the ids, in %s"
+                            .formatted(
+                                    respondingId, replicaCount, knownIds, clusterDirectory.resolve(ClusterFile.NAME)));
         }
         if (generation < Generations.readLatest(clusterDirectory, replicaId)) {
             return Optional.of(("has a successor that has not started; give that the tokens file and start it,"
