@@ -114,6 +114,15 @@ class ReaderCommandTests {
         runOnCluster("status", "--wait", "--readers", "1", "--timeout", "1s").assertExitCode(1);
     }
 
+    @Test
+    void readerRefusesAPeerProxy() {
+        runAdd(addresses.get(3)).assertExitCode(0);
+        StartCommand command = CommandLine.populateCommand(
+                new StartCommand(), directory.resolve("reader-1").toString(), "--peer-proxy=1=" + addresses.get(4));
+
+        assertThatThrownBy(command::startReader).hasMessageContaining("excludes standby, replica-id and peer-proxy");
+    }
+
     private ReaderServer addReader(int addressIndex) throws IOException {
         runAdd(addresses.get(addressIndex)).assertExitCode(0);
         ReaderServer reader = parseStart("reader-1").startReader();

@@ -121,7 +121,7 @@ public final class StartCommand implements Callable<Integer> {
             names = "--peer-proxy",
             paramLabel = "ID=HOST:PORT",
             split = ",",
-            description = "Where to dial a peer, instead of at its own peer port.")
+            description = "Where to dial a peer, instead of at its own peer port. Not for a reader.")
     Map<Integer, String> peerProxies = Map.of();
 
     @Option(names = "--runtime-directory", description = "A tmpfs for the record that exposes a restored disk.")
@@ -201,8 +201,9 @@ public final class StartCommand implements Callable<Integer> {
 
     /** Is {@link #startServer} for a reader's directory. */
     public ReaderServer startReader() throws IOException {
-        if (isStandby || replica.replicaId != 0) {
-            throw new IllegalArgumentException("reader=%d excludes standby and replica-id".formatted(readerNumber));
+        if (isStandby || replica.replicaId != 0 || !peerProxies.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "reader=%d excludes standby, replica-id and peer-proxy".formatted(readerNumber));
         }
         return new ReaderServer(createConfiguration(), getOwnAddress(), InventoryStateMachine::create);
     }
