@@ -1,5 +1,6 @@
 package io.cinnabar.feed;
 
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.events.EventBlock;
 import io.cinnabar.protocol.events.EventBlockBuilder;
 import io.cinnabar.protocol.events.EventBlockReader;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockAppender {
     private final EventFiles files;
     private final FeedSettings settings;
+    private final ByteWriter blockBuffer = new ByteWriter();
     private @Nullable EventFile file;
 
     BlockAppender(FeedContext context) {
@@ -36,7 +38,7 @@ final class BlockAppender {
      * blocks. Returns false if the disk is full.
      */
     boolean tryAppendPage(EventBlock page, EventCursor limit) {
-        EventBlockBuilder builder = new EventBlockBuilder(page.getStart());
+        EventBlockBuilder builder = new EventBlockBuilder(page.getStart(), blockBuffer);
         for (EventBlockReader reader = page.openReader(); reader.advance(); ) {
             if (reader.isEntryStart()) {
                 builder.endEntry();

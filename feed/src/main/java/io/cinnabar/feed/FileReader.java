@@ -1,5 +1,6 @@
 package io.cinnabar.feed;
 
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.events.EventBlock;
 import io.cinnabar.protocol.events.EventBlockBuilder;
 import io.cinnabar.protocol.events.EventBlockReader;
@@ -8,6 +9,9 @@ import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.protocol.events.EventReadResult;
 import io.cinnabar.protocol.events.EventReadResult.Status;
 import io.cinnabar.storage.file.StorageException;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +21,9 @@ final class FileReader {
     private static final EventReadResult MISSING = EventReadResult.createFailure(Status.MISSING);
 
     private final EventFiles files;
+
+    /** One for each concurrent read. A buffer that grows to a page allocates four times its size. */
+    private final Queue<ByteWriter> idleBuffers = new ConcurrentLinkedQueue<>();
 
     FileReader(EventFiles files) {
         this.files = files;
@@ -41,7 +48,16 @@ final class FileReader {
     }
 
     private EventReadResult readEvents(EventCursor after, long maxCount, int pageBytes) {
-        EventBlockBuilder page = new EventBlockBuilder(after);
+        ByteWriter buffer = Objects.requireNonNullElseGet(idleBuffers.poll(), ByteWriter::new);
+        try {
+            return fillPage(new EventBlockBuilder(after, buffer), maxCount, pageBytes);
+        } finally {
+            idleBuffers.add(buffer);
+        }
+    }
+
+    private EventReadResult fillPage(EventBlockBuilder page, long maxCount, int pageBytes) {
+        EventCursor after = page.getEnd();
         long remainingCount = maxCount;
         while (remainingCount > 0 && page.getLength() < pageBytes) {
             EventCursor cursor = page.getEnd();

@@ -31,24 +31,32 @@ public final class EventBlock {
 
     private final EventCursor start;
     private final EventCursor end;
-    private final byte[] items;
+    private final byte[] array;
+    private final int itemsOffset;
+    private final int itemsLength;
 
-    EventBlock(EventCursor start, EventCursor end, byte[] items) {
+    EventBlock(EventCursor start, EventCursor end, byte[] array, int itemsOffset, int itemsLength) {
         this.start = start;
         this.end = end;
-        this.items = items;
+        this.array = array;
+        this.itemsOffset = itemsOffset;
+        this.itemsLength = itemsLength;
     }
 
     public static EventBlock createEmpty(EventCursor cursor) {
-        return new EventBlock(cursor, cursor, new byte[0]);
+        return new EventBlock(cursor, cursor, new byte[0], 0, 0);
     }
 
+    /** The block retains the array of {@code reader}, which must not change. */
     public static EventBlock read(ByteReader reader) {
-        return new EventBlock(EventCursor.read(reader), EventCursor.read(reader), reader.readSizedBytes());
+        EventCursor start = EventCursor.read(reader);
+        EventCursor end = EventCursor.read(reader);
+        int itemsLength = reader.readCount(1);
+        return new EventBlock(start, end, reader.getArray(), reader.skip(itemsLength), itemsLength);
     }
 
     public ByteWriter write(ByteWriter writer) {
-        return end.write(start.write(writer)).writeSizedBytes(items);
+        return end.write(start.write(writer)).writeInt(itemsLength).writeBytes(array, itemsOffset, itemsLength);
     }
 
     public EventCursor getStart() {
@@ -60,10 +68,10 @@ public final class EventBlock {
     }
 
     public int getEncodedLength() {
-        return HEADER_BYTES + items.length;
+        return HEADER_BYTES + itemsLength;
     }
 
     public EventBlockReader openReader() {
-        return new EventBlockReader(start, items);
+        return new EventBlockReader(start, new ByteReader(array, itemsOffset, itemsLength));
     }
 }

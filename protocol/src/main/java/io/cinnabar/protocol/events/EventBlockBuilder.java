@@ -8,7 +8,7 @@ import java.util.Arrays;
 public final class EventBlockBuilder {
     private static final byte[] NO_NAME = {};
 
-    private final ByteWriter items = new ByteWriter();
+    private final ByteWriter items;
     private EventCursor start;
     private long index;
     private int ordinal;
@@ -16,6 +16,13 @@ public final class EventBlockBuilder {
     private byte[] callerName = NO_NAME;
 
     public EventBlockBuilder(EventCursor start) {
+        this(start, new ByteWriter());
+    }
+
+    /** Builds in {@code buffer}, whose content it discards, so that builders in sequence can share one. */
+    public EventBlockBuilder(EventCursor start, ByteWriter buffer) {
+        items = buffer;
+        items.truncate(0);
         this.start = start;
         index = start.index();
         ordinal = start.ordinal();
@@ -61,7 +68,7 @@ public final class EventBlockBuilder {
 
     /** Returns what was added since the last call. The next block starts at the end of this one. */
     public EventBlock takeBlock() {
-        EventBlock block = new EventBlock(start, getEnd(), items.toByteArray());
+        EventBlock block = new EventBlock(start, getEnd(), items.toByteArray(), 0, items.getLength());
         start = block.getEnd();
         items.truncate(0);
         callerName = NO_NAME;

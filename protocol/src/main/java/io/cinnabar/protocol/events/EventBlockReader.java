@@ -15,8 +15,8 @@ public final class EventBlockReader {
     private int offset;
     private int length;
 
-    EventBlockReader(EventCursor start, byte[] items) {
-        reader = new ByteReader(items);
+    EventBlockReader(EventCursor start, ByteReader items) {
+        reader = items;
         index = start.index();
         ordinal = start.ordinal();
         logTime = start.logTime();
