@@ -12,6 +12,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +71,18 @@ class LauncherTests {
         Files.writeString(home.resolve("jdk/bin/java"), "#!/usr/bin/env bash\necho \"$@\"\n");
 
         assertThat(runLauncher(command)).contains("-Xlog:disable -Xlog:all=warning:stderr");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void replicaStartsWithADescriptorTableThatNeedNotGrow() throws IOException {
+        Files.writeString(
+                home.resolve("jdk/bin/java"),
+                "#!/usr/bin/env bash\necho $(ulimit -Hn) $(grep FDSize /proc/$$/status)\n");
+
+        String[] fields = runLauncher("start").split(" ", -1);
+
+        assertThat(Long.parseLong(fields[2])).isGreaterThanOrEqualTo(Math.min(Long.parseLong(fields[0]), 65_536));
     }
 
     @Test
