@@ -118,4 +118,4 @@ Details wait for the last image only because their ids come from the images. Fet
 | Survivors' worst second, % | 98, 96, 94 | 96, 70, 85 |
 | p99, ms | 14, 13, 13 | 29, 110, 35 |
 
-The time is lost after `complete`. The suspect, not yet tested, is the fetch of the missed events, which ends after about 26 s.
+The time is lost after `complete`. The suspect was the fetch of the missed events, which ends after about 26 s; [the causes](rejoin-stalls.md) were others.
