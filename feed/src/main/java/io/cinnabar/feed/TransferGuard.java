@@ -8,6 +8,9 @@ import io.cinnabar.replica.PeerMessageRouter;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a transferred state may be stored: once a majority of peers has confirmed its events, or this replica has
@@ -20,6 +23,7 @@ import java.util.concurrent.TimeUnit;
  * </pre>
  */
 final class TransferGuard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TransferGuard.class);
     private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** A transfer yields to a possible replay once no page of events has arrived for this long. */
@@ -31,6 +35,7 @@ final class TransferGuard {
     private final GapFetcher gaps;
     private final Set<Integer> confirmedPeerIds = new HashSet<>();
     private boolean isTransferWaiting;
+    private boolean isStallLogged;
     private long waitStartNanos;
     private long requestNanos;
 
@@ -42,6 +47,7 @@ final class TransferGuard {
     }
 
     void register(PeerMessageRouter router) {
+        context.replica.addStatusWarning(this::findWarning);
         router.registerDecoder(PeerMessageType.EVENT_SYNC_REQUEST, (peerId, body) -> {
             long index = body.readLong();
             return () -> handleRequest(peerId, index);
@@ -62,6 +68,7 @@ final class TransferGuard {
         context.canReplay = true;
         confirmedPeerIds.clear();
         isTransferWaiting = false;
+        isStallLogged = false;
         requestNanos = context.environment.getNanos() - REQUEST_INTERVAL_NANOS;
     }
 
@@ -89,9 +96,28 @@ final class TransferGuard {
         long nowNanos = context.environment.getNanos();
         waitStartNanos = isTransferWaiting ? waitStartNanos : nowNanos;
         isTransferWaiting = true;
-        boolean isFetchStalled =
-                Math.min(nowNanos - waitStartNanos, nowNanos - gaps.getProgressNanos()) >= FETCH_TIMEOUT_NANOS;
-        return isFetchStalled && canReplay ? TransferDurability.NEEDS_REPLAY : TransferDurability.PENDING;
+        if (canReplay && isFetchStalled()) {
+            return TransferDurability.NEEDS_REPLAY;
+        }
+        String warning = isStallLogged ? null : findWarning();
+        if (warning != null) {
+            isStallLogged = true;
+            LOGGER.warn("snapshotIndex={}: {}", context.engineStartIndex, warning);
+        }
+        return TransferDurability.PENDING;
+    }
+
+    private boolean isFetchStalled() {
+        long nowNanos = context.environment.getNanos();
+        return Math.min(nowNanos - waitStartNanos, nowNanos - gaps.getProgressNanos()) >= FETCH_TIMEOUT_NANOS;
+    }
+
+    /** Sales wait too, if the majority needs this replica. A full disk has a warning of its own. */
+    private @Nullable String findWarning() {
+        return isTransferWaiting() && isFetchStalled() && !writer.isDiskFull() && !gaps.isDiskFull()
+                ? "Its transfer waits for events of the change feed that no connected replica supplies. Start each"
+                        + " replica that is down, on an empty disk if its own is lost."
+                : null;
     }
 
     /** A stale disk counts as lost until it is complete, and an earlier format has no events. */

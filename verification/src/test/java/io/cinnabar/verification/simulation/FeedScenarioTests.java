@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The change feed loses no event while a minority of the disks is lost, and says so when it has none. */
 class FeedScenarioTests {
@@ -84,12 +85,46 @@ class FeedScenarioTests {
             SimulatedMachine source = scenario.getLeader();
             startTransfersOfAllFollowers(scenario);
 
-            for (String name : listEventFiles(source)) {
-                source.getDisk().flipBit(name, 20);
-            }
+            damageEvents(source);
 
             scenario.checkProgress();
             checkWholeFeed(scenario, scenario.getMachines());
+        }
+    }
+
+    @Test
+    void aTransferWarnsWhileOnlyAnUnreachableReplicaHasItsEvents() {
+        try (Scenario scenario = createScenarioWithoutReplay()) {
+            SimulatedMachine source = scenario.getLeader();
+            SimulatedMachine receiver = startTransferWithoutReplay(scenario);
+            assertThat(receiver.getStatus().health().warnings()).isEmpty();
+            damageEvents(source);
+
+            scenario.runMillis(10_000);
+
+            assertThat(receiver.getStatus().health().warnings())
+                    .anyMatch(warning -> warning.contains("waits for events of the change feed"));
+            scenario.startAll();
+            scenario.checkProgress();
+            assertThat(receiver.getStatus().health().warnings()).isEmpty();
+            deleteEventsOfOthers(scenario, receiver);
+            checkWholeFeed(scenario, List.of(receiver));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the receiver cannot skip, and awaits them", withExceptions = AssertionError.class)
+    void salesResumeWhileOnlyAnUnreachableReplicaHasTheEventsOfATransfer() {
+        try (Scenario scenario = createScenarioWithoutReplay()) {
+            SimulatedMachine source = scenario.getLeader();
+            SimulatedMachine receiver = stopFollowersWithoutReplay(scenario);
+            // A leader that restarts beside only the receiver has no skip point.
+            source.kill();
+            damageEvents(source);
+            source.start();
+            receiver.start();
+
+            scenario.buySeat(source, 10);
         }
     }
 
@@ -354,12 +389,26 @@ class FeedScenarioTests {
         return scenario;
     }
 
+    private static void damageEvents(SimulatedMachine machine) {
+        for (String name : listEventFiles(machine)) {
+            machine.getDisk().flipBit(name, 20);
+        }
+    }
+
     private static Scenario createScenarioWithoutReplay() {
         return new Scenario(3, new TestProfile().setRetentionKib(64).setMinFreeKib(MIN_FREE_KIB));
     }
 
     /** Returns a follower that awaits the events of entries that are in no log. Its only running peer is the leader. */
     private static SimulatedMachine startTransferWithoutReplay(Scenario scenario) {
+        SimulatedMachine receiver = stopFollowersWithoutReplay(scenario);
+        receiver.start();
+        scenario.waitUntil(() -> Scenario.hasReached(receiver, "events_awaited"));
+        return receiver;
+    }
+
+    /** Kills both followers, and returns the one that lacks entries that are in no log. */
+    private static SimulatedMachine stopFollowersWithoutReplay(Scenario scenario) {
         List<SimulatedMachine> followers = scenario.listFollowers();
         SimulatedMachine receiver = followers.getFirst();
         scenario.storeCheckpoint();
@@ -373,8 +422,6 @@ class FeedScenarioTests {
             scenario.runMillis(2000);
         }
         followers.getLast().kill();
-        receiver.start();
-        scenario.waitUntil(() -> Scenario.hasReached(receiver, "events_awaited"));
         return receiver;
     }
 
