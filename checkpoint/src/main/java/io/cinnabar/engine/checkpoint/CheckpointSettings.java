@@ -42,6 +42,9 @@ public record CheckpointSettings(
     private static final int PEAK_COMMANDS_PER_SECOND = 250_000;
     private static final int MAX_SLOWDOWN = 4;
 
+    /** Bounds the replay after a crash, and the memory of the open snapshot. */
+    private static final int MAX_DURATION_FACTOR = 2;
+
     public CheckpointSettings {
         requirePositive("writeBytesPerSecond", writeBytesPerSecond);
         requirePositive("maxDuration", maxDuration.toNanos());
@@ -67,9 +70,21 @@ public record CheckpointSettings(
      * and write each line less often. See journal/peak-throughput.md.
      */
     long computeWriteRate(LogPoint base, LogPoint point) {
+        return (long) Math.ceil(writeBytesPerSecond / computeSlowdown(base, point));
+    }
+
+    /**
+     * Returns the {@code maxDuration} of that checkpoint, in nanoseconds. Without an extension, a slower one would have no
+     * time left to back off from a saturated disk.
+     */
+    long computeMaxDurationNanos(LogPoint base, LogPoint point) {
+        return (long) (maxDuration.toNanos() * Math.min(MAX_DURATION_FACTOR, computeSlowdown(base, point)));
+    }
+
+    private static double computeSlowdown(LogPoint base, LogPoint point) {
         double seconds = Math.max(1, (point.logTime() - base.logTime()) / 1000.0);
         double loadFactor = (point.position() - base.position()) / seconds / PEAK_COMMANDS_PER_SECOND;
-        return (long) Math.ceil(writeBytesPerSecond / Math.clamp(loadFactor * loadFactor, 1, MAX_SLOWDOWN));
+        return Math.clamp(loadFactor * loadFactor, 1, MAX_SLOWDOWN);
     }
 
     private static void requirePositive(String name, long value) {

@@ -197,7 +197,12 @@ public final class Checkpointer {
     }
 
     /** What the steps of one checkpoint share. */
-    private record Job(CheckpointWriter writer, ImageWriter images, DetailsScan scan, long bytesPerSecond) {}
+    private record Job(
+            CheckpointWriter writer,
+            ImageWriter images,
+            DetailsScan scan,
+            long bytesPerSecond,
+            long maxDurationNanos) {}
 
     /** One checkpoint. Its fields are confined to core; the methods passed to {@link #submit} run in the background. */
     private final class Run {
@@ -292,7 +297,8 @@ public final class Checkpointer {
                             }
                         });
                 long bytesPerSecond = settings.computeWriteRate(base.getPoint(), point);
-                return () -> onPrepared(new Job(writer, images, scan, bytesPerSecond));
+                long maxDurationNanos = settings.computeMaxDurationNanos(base.getPoint(), point);
+                return () -> onPrepared(new Job(writer, images, scan, bytesPerSecond, maxDurationNanos));
             }
         }
 
@@ -337,7 +343,8 @@ public final class Checkpointer {
             }
             long writingNanos = nowNanos - preparedNanos - settings.startDelay().toNanos();
             double elapsedShare = (double) writingNanos / settings.maxDuration().toNanos();
-            boolean isUrgent = isExpedited || currentJob.images.getProgress() < elapsedShare;
+            double dueProgress = isHeadroomInUse() ? elapsedShare : (double) writingNanos / currentJob.maxDurationNanos;
+            boolean isUrgent = isExpedited || currentJob.images.getProgress() < dueProgress;
             boolean isPaused = isYielding && mayYield && !isExpedited && !isHeadroomInUse() && elapsedShare < 0.5;
             if (isPaused || (!isUrgent && (writingNanos < 0 || !bucket.hasCredit()))) {
                 return;

@@ -18,7 +18,7 @@
  *   <li>Over 250,000 commands/s have arrived since the stored checkpoint: The rate falls with their square, to 32
  *       MiB/s, so fewer checkpoints are written.
  *   <li>The next checkpoint is due before one has ended: The replica leaves the next one out.
- *   <li>A checkpoint is on course to take over 30 s: It ignores the rate, the delay and the pauses.
+ *   <li>A checkpoint is on course to take over 30 s, or up to 60 s at such a lower rate: It ignores the rate, the delay and the pauses.
  *   <li>A rejoin waits for the checkpoint: It is not paced, writes only changed lines, and leaves the garbage to the
  *       next one.
  *   <li>A peer recovers: The leader starts no checkpoint, unless a minute or half the log retention has passed since

@@ -16,4 +16,14 @@ class CheckpointSettingsTests {
         assertThat(CheckpointSettings.DEFAULT.computeWriteRate(base, point) >> 20)
                 .isEqualTo(expectedMebibytes);
     }
+
+    @ParameterizedTest
+    @CsvSource({"0, 30000", "2500000, 30000", "3125000, 46875", "4000000, 60000", "9000000, 60000"})
+    void aSlowerCheckpointMayTakeUpToTwiceAsLong(long commandCount, long expectedMillis) {
+        LogPoint base = new LogPoint(1, 1, 5000, 700);
+        LogPoint point = new LogPoint(2, 1, 15_000, 700 + commandCount);
+
+        assertThat(CheckpointSettings.DEFAULT.computeMaxDurationNanos(base, point) / 1_000_000)
+                .isEqualTo(expectedMillis);
+    }
 }
