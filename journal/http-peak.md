@@ -50,8 +50,17 @@ with 900 trains on a busy machine, in µs for each command:
 | Workers of five replicas; the workload | 31 | 14 |
 | Core, log and payload threads | 29 | |
 
-So system calls and TLS alone take 59 µs, which only HTTP/2 shares among requests, and the rest must halve too. The run with 9,000 trains was not profiled. It has
-ten times the definitions to cache, and `replica.options` limits inlining, which was tuned for rejoins; both are untested suspects.
+So system calls and TLS alone take 59 µs, which only HTTP/2 shares among requests, and the rest must halve too.
+
+With 9,000 trains at 85,000/s on an idle machine (p99 63 ms), a command took 227 µs in the cluster and 60 in the generator, which allows about 95,000/s on 27 usable cores. The connection threads
+took 116 µs, the workers 45 and the core threads 26. Threads waited for a processor about as long as they ran. Each replica of that one run had another variant:
+
+| Variant | None: leader, follower | The JVM's default inlining | 3 threads instead of 6 | Polls every 200 µs for each command, up to 5 ms |
+|---|---|---|---|---|
+| Connection threads, µs for a response | 118, 125 | 111 | 108 | 118 |
+
+None was adopted: the gains of 6 to 14% are near the difference between the two unchanged replicas, and less inlining shortens rejoins. On a busy machine at 4,000 responses/s, default inlining and the parallel
+collector gained nothing (115 and 112 against 114), and a single thread took 81. **Wrong guess:** the definitions, whose threads use 0.13 cores. Collections pause for 5 to 8 ms every 0.4 s.
 
 ## What failed first
 
