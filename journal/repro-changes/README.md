@@ -47,6 +47,14 @@ The author of that change also wrote these.
 | [recovery-crash-loop-blocks-repair](recovery-crash-loop-blocks-repair.diff) | Its details now stay in an adopted log file, so it flips the same bit there. |
 | [storage-purge-deadlocks-small-disk](storage-purge-deadlocks-small-disk.diff) | A short disk now stores a checkpoint at once, so it was no longer full when the purge was due. The copy pauses the replica from the filling until then, and also requires the purge to end. It shows the bug on 0.1, with the same free space, and passes on 0.2.0. Another model than that author wrote it. |
 
+## Since large details stay in the log's files
+
+Another model than its author read this diff.
+
+| Diff | Why the copy is as strict |
+|---|---|
+| [durability-scrubber-pass-never-ends](durability-scrubber-pass-never-ends.diff) | The file that it chose at the start was collected before the damage. The copy flips a bit in the only copy of an old, live booking, at the same time and under the same load. It also rejects a report before the next pass. The damage was reported after 627 s. It was not run on 8a3e90a. |
+
 ## Since fingerprints have 64 bits, and a start can wait as a standby
 
 A model that wrote neither change made and ran these.
