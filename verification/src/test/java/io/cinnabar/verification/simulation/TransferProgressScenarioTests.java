@@ -186,9 +186,10 @@ class TransferProgressScenarioTests {
 
     /** The saved progress and the log fill the disk, so that neither a manifest nor the next skip can be stored. */
     @ParameterizedTest
-    @ValueSource(ints = {1_600_000, 1_720_000})
+    @ValueSource(ints = {1_720_000, 1_780_000})
     void savedProgressIsDeletedWhileASkipWaitsForItsSpace(int capacityBytes) {
-        createScenario(12_000);
+        // The leader's tail must reach the other follower, whose bulk links are blocked too.
+        createScenario(12_000, createProfile().setCacheKib(128), /* seed= */ 1);
         receiveMostDetails(capacityBytes);
         sales.cancelSales(index -> index % 4 > 0);
         sales.buySeats(75);
