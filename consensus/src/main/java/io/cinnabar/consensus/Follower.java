@@ -142,7 +142,8 @@ final class Follower implements RoleState {
 
     /** A log that holds the point is kept, because it may be one of the majority on which the point relies. */
     boolean canSkip() {
-        return isBehindLeaderTail() && !log.holdsPoint(leaderSkipPoint) && context.guard.maySkip();
+        boolean isOutOfReach = isBehindLeaderTail() || (log.hasGap() && context.isCatchingUp());
+        return isOutOfReach && !log.holdsPoint(leaderSkipPoint) && context.guard.maySkip();
     }
 
     boolean trySkip() {

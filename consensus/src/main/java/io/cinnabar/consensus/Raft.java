@@ -341,7 +341,7 @@ public final class Raft {
     }
 
     /**
-     * Returns whether this follower is behind the leader's tail, lacks its skip point, and is neither a copy, nor awaiting
+     * Returns whether this follower is behind the leader's tail or catches up with a gap, lacks its skip point, and is neither a copy, nor awaiting
      * a repair, nor forced.
      */
     public boolean canSkip() {

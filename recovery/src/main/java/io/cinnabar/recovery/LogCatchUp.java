@@ -100,10 +100,11 @@ final class LogCatchUp {
         // this log in turn.
         boolean isSkipping = log.canSkip()
                 && !sources.findCompleteCopiesAfter(log.lastIndex()).isEmpty()
-                && (mode == Mode.SUSPENDED
-                        || isDiscarded
-                        || isOverLimit(log)
-                        || estimateMissedBytes(log) > maxPulledBytes);
+                && (isOverLimit(log)
+                        || (log.isBehindLeaderTail()
+                                && (mode == Mode.SUSPENDED
+                                        || isDiscarded
+                                        || estimateMissedBytes(log) > maxPulledBytes)));
         if (isSkipping) {
             effects.add(new Skip());
             setMode(Mode.FOLLOWING);
@@ -121,7 +122,7 @@ final class LogCatchUp {
             return;
         }
         if (isOverLimit(log) && log.leaderId() != context.replicaId()) {
-            // Takes no entries, so that it falls behind the leader's tail and can skip.
+            // Takes no entries, so that the skip point passes this log and it can skip.
             startPulling();
             puller.stop();
             return;

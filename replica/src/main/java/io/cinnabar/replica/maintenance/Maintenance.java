@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 public final class Maintenance {
     private static final Logger LOGGER = LoggerFactory.getLogger(Maintenance.class);
 
+    /** A log that has not skipped by then takes entries again, since a copied or forced disk never may. */
+    private static final long SKIP_TIMEOUT_NANOS = 3_000_000_000L;
+
     private final long minFreeBytes;
     private final Executor background;
     private final ReplicaStorage storage;
@@ -44,6 +47,11 @@ public final class Maintenance {
 
     /** Whether the checkpoint store refused a write before {@link #budget} was measured, and nothing has responded. */
     private boolean isWriteRefused;
+
+    /** Whether a transfer has recently found no space, so that the log must shrink as on a full disk. */
+    private boolean isTransferRefused;
+
+    private long transferRefusalNanos;
 
     public Maintenance(
             ReplicaEnvironment environment,
@@ -97,7 +105,8 @@ public final class Maintenance {
         state.limitUndoBytes(usage, maxUndoBytes);
         boolean isPurgeOverdue = purges.isOverdue(logTime);
         recovery.setMaxUndoBytes(maxUndoBytes);
-        recovery.setMaxBytesAfterGap(budget.getMaxBytesAfterGap());
+        isTransferRefused &= nowNanos - transferRefusalNanos < SKIP_TIMEOUT_NANOS;
+        recovery.setMaxBytesAfterGap(budget.getMaxBytesAfterGap(isTransferRefused));
         if (applier.isBasedOnCheckpoint()) {
             long retainIndex = isPurgeOverdue ? Long.MAX_VALUE : recovery.getRetainIndex();
             storage.log().discardBefore(storage.checkpoints().getPoint().index(), retainIndex);
@@ -108,7 +117,7 @@ public final class Maintenance {
             budgetListener.accept(budget);
         }
         if (isWriteRefused && !applier.isBasedOnCheckpoint() && !recovery.isTransferProgressing()) {
-            makeRoomForTransfer(log.getView(), recovery);
+            makeRoomForTransfer(log.getView(), recovery, nowNanos);
         }
         isWriteRefused = false;
         if (applier.isCurrent()) {
@@ -166,7 +175,7 @@ public final class Maintenance {
         isBudgetNew = true;
         markers.setSpareLogBytes(budget.getSpareIntervalBytes());
         storage.deferredWrites().retryWrites();
-        storage.log().setSizeLimit(budget.getLogLimitBytes());
+        storage.log().setSizeLimit(isTransferRefused ? 0 : budget.getLogLimitBytes());
         storage.log().setMaxBytes(budget.getMaxLogBytes());
         long checkpointIndex = storage.checkpoints().getPoint().index();
         long newLogBytes =
@@ -179,8 +188,8 @@ public final class Maintenance {
         refusedWriteCount = newCount;
     }
 
-    /** Deletes a checkpoint that is part of no complete copy, unless the disk is too small even without it. */
-    private void makeRoomForTransfer(LogView view, Recovery recovery) {
+    /** Gives up a checkpoint that is part of no complete copy and the log after a gap, unless the disk is too small anyway. */
+    private void makeRoomForTransfer(LogView view, Recovery recovery, long nowNanos) {
         CheckpointStore store = storage.checkpoints();
         boolean isIncomplete = view.gapIndex() > store.getPoint().index() || recovery.isRepairing();
         if (budget.isShortWithout(store.getDiskBytes())) {
@@ -193,6 +202,8 @@ public final class Maintenance {
             }
             return;
         }
+        isTransferRefused = true;
+        transferRefusalNanos = nowNanos;
         // A further skip can wait for the very space that the deletion frees.
         boolean hasEarlierGap = !recovery.isRepairing()
                 && storage.log().getFirstIndex() > store.getPoint().index() + 1;

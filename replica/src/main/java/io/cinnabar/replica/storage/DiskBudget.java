@@ -79,8 +79,8 @@ public record DiskBudget(
     }
 
     /** Returns the log that may follow a gap. It is never 0, since each skip delays the closing of the gap. */
-    public long getMaxBytesAfterGap() {
-        return isFull() ? minFreeBytes / 2 : Long.MAX_VALUE;
+    public long getMaxBytesAfterGap(boolean isTransferRefused) {
+        return isFull() || isTransferRefused ? minFreeBytes / 2 : Long.MAX_VALUE;
     }
 
     /**

@@ -12,7 +12,7 @@
  *   <li>The details that a transfer lacks would take the headroom: If it has a gap and garbage, deletes the manifest
  *       of its old checkpoint, and collects. The live details stay, as saved progress.
  *   <li>A transfer saves no details before the disk is full: Deletes its old checkpoint, if it has a gap or is under
- *       repair, and the disk is large enough without it. The next transfer fetches everything. A copied directory,
+ *       repair, and the disk is large enough without it. It also skips again, and drops the log before that. The next transfer fetches everything. A copied directory,
  *       which cannot skip, first starts a repair.
  *   <li>Under 256 MiB at a start: First deletes unlisted files and the log before its checkpoint, and compacts. If
  *       there was no such log, it takes the room for that from its spare log files, which only new entries replace.

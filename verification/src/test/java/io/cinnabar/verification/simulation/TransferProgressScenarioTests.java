@@ -201,6 +201,23 @@ class TransferProgressScenarioTests {
         checkDetailsAfterPowerLoss();
     }
 
+    /** The disk is not full, and the leader's tail reaches the log for minutes. */
+    @Test
+    void logAfterTheGapMakesRoomForATransferOnAnIdleCluster() {
+        createScenario(12_000, createProfile().setCacheKib(768), /* seed= */ 1);
+        sellDuringOutage();
+        scenario.network.setBulkBlocked(true);
+        subject.start();
+        scenario.waitUntil(subject::hasGap);
+        sales.buySeats(150);
+        sales.cancelSales(index -> index >= SALE_COUNT);
+        subject.getDisk().setCapacityBytes(subject.getDisk().getUsedBytes() + sales.getLiveBytes() / 2);
+
+        restoreBulkLinks();
+
+        checkDetailsAfterPowerLoss();
+    }
+
     @Test
     void repeatedTransfersDoNotGrowTheChains() {
         scenario =
