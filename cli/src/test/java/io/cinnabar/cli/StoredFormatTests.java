@@ -13,7 +13,6 @@ import io.cinnabar.client.feed.EventFeed;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.inventory.InventoryStateMachine;
-import io.cinnabar.localcluster.Directories;
 import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.migration.ConvertingBackupReader;
 import io.cinnabar.protocol.Bytes;
@@ -23,16 +22,12 @@ import io.cinnabar.server.config.ReplicaReplacer;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Extent;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,9 +47,7 @@ class StoredFormatTests {
     Path root;
 
     static List<Path> listFixtures() throws IOException {
-        try (Stream<Path> files = Files.list(FIXTURE_DIRECTORY)) {
-            return files.sorted().toList();
-        }
+        return FixtureArchives.listArchives(FIXTURE_DIRECTORY);
     }
 
     @ParameterizedTest
@@ -65,9 +58,7 @@ class StoredFormatTests {
 
     @Test
     void currentDataDirectoryAndBackupOpen() throws IOException, InterruptedException {
-        Path fixture = (Boolean.getBoolean("fixture.record") ? FIXTURE_DIRECTORY : root)
-                .resolve("format-%d.zip".formatted(FormatVersion.CURRENT));
-        Files.deleteIfExists(fixture);
+        Path fixture = FixtureArchives.resolveCurrentArchive(FIXTURE_DIRECTORY, root);
         writeFixture(fixture);
         assertOpens(fixture);
     }
@@ -162,16 +153,10 @@ class StoredFormatTests {
                             NO_PROGRESS);
             SoldSeats.sell(client, CHECKPOINTED_COUNT, LOGGED_COUNT);
         }
-        try (FileSystem zip = FileSystems.newFileSystem(fixture, Map.of("create", "true"))) {
-            Directories.copy(directory, zip.getPath("/"));
-        }
+        FixtureArchives.packDirectory(directory, fixture);
     }
 
     private Path unpack(Path fixture) throws IOException {
-        Path directory = root.resolve("unpacked");
-        try (FileSystem zip = FileSystems.newFileSystem(fixture)) {
-            Directories.copy(zip.getPath("/"), directory);
-        }
-        return directory;
+        return FixtureArchives.unpackArchive(fixture, root.resolve("unpacked"));
     }
 }
