@@ -2,6 +2,7 @@ package io.cinnabar.engine.details;
 
 import io.cinnabar.storage.checkpoint.DetailsRecords;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -21,19 +22,21 @@ final class PendingReads {
         return reads.size() == 1;
     }
 
-    /** Completes the reads of the verified {@link DetailsRecords} between the offsets. */
+    /**
+     * Completes the reads that were added before this call for the verified {@link DetailsRecords} between the offsets,
+     * whose ids ascend.
+     * All threads of a transfer call it at once, so it takes the monitor only for the records that a read waits for.
+     */
     void complete(byte[] array, int offset, int endOffset) {
-        for (int next = offset; next < endOffset && !isEmpty(); next += DetailsRecords.getRecordBytes(array, next)) {
-            long id = DetailsRecords.getId(array, next);
-            int length = DetailsRecords.getLength(array, next);
-            for (Read read : take(id)) {
-                if (read.length == length) {
-                    System.arraycopy(array, next + DetailsRecords.HEADER_BYTES, read.target, read.targetOffset, length);
-                    read.future.complete(null);
-                } else {
-                    read.future.completeExceptionally(new IllegalStateException(
-                            "the details with id=%d have length=%d, expected %d".formatted(id, length, read.length)));
-                }
+        long[] waitingIds = listIds();
+        Arrays.sort(waitingIds);
+        int next = offset;
+        for (long id : waitingIds) {
+            while (next < endOffset && DetailsRecords.getId(array, next) < id) {
+                next += DetailsRecords.getRecordBytes(array, next);
+            }
+            if (next < endOffset && DetailsRecords.getId(array, next) == id) {
+                completeReads(id, array, next);
             }
         }
     }
@@ -55,12 +58,30 @@ final class PendingReads {
         reads.forEach(PendingReads::cancelRead);
     }
 
+    private void completeReads(long id, byte[] array, int offset) {
+        int length = DetailsRecords.getLength(array, offset);
+        for (Read read : take(id)) {
+            if (read.length == length) {
+                System.arraycopy(array, offset + DetailsRecords.HEADER_BYTES, read.target, read.targetOffset, length);
+                read.future.complete(null);
+            } else {
+                read.future.completeExceptionally(new IllegalStateException(
+                        "the details with id=%d have length=%d, expected %d".formatted(id, length, read.length)));
+            }
+        }
+    }
+
     private static void cancelRead(Read read) {
         read.future.completeExceptionally(new CancellationException("no details will arrive"));
     }
 
-    private synchronized boolean isEmpty() {
-        return readsById.isEmpty();
+    private synchronized long[] listIds() {
+        long[] ids = new long[readsById.size()];
+        Long2ObjectHashMap<List<Read>>.KeyIterator keys = readsById.keySet().iterator();
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = keys.nextLong();
+        }
+        return ids;
     }
 
     private synchronized List<Read> take(long id) {
