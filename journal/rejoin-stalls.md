@@ -31,13 +31,28 @@ The stalls were no collections. The samples of blocked threads showed the core t
 the table when it is full, and in a process with several threads, whoever opens a file meanwhile waits for a grace period. A replica has two descriptors for
 each file, and the fetch adds two files a second, so a new process now crosses a power of two soon after its rejoin. The core thread opens a file in `/proc` for a status.
 
-The launcher now opens its highest descriptor once, while it has one thread. In a test program, the opens of descriptors 256, 512 and 1,024 took
-22 to 38, 34 to 39 and 43 ms before, and under 0.1 ms afterwards. A start crosses the lower powers too. Growing the table from Java would cost one such wait.
+The launcher now opens its highest descriptor once, while it has one thread. In a test program on a busy machine, the opens of descriptors 256, 512 and 1,024 took
+22 to 38, 34 to 39 and 43 ms before, and under 0.1 ms afterwards. A start crosses the lower powers too. Every sampled rejoin had such a wait before the change, and none of three after it.
+That they were the stalls of 50 to 64 ms is an inference: those runs had no samples, and the longest stall that was traced to it took 17 ms.
+Growing the table from Java would cost one such wait.
 
 ## Pages of events
 
 A page has 1 MiB, and was copied about 13 times on its way, partly into arrays that G1 allocates as humongous. In 8 s of the fetch, its source had 18 to 21 collections
 against 4 to 7 on the other peers, and the receiver 10 to 12. A block now refers to the array that it was read from, and the builders reuse their buffers.
+In one pair of runs with three replicas and 7 million missed commands, the source collected 5 times instead of 13 and freed 1.9 GB instead of 4.4; the receiver freed 1.8 GB instead of 2.5.
+The builds also differed by other changes, and no gain in rejoin time is shown.
+
+## A monitor for each record
+
+In some runs the background threads used 6 to 10 cores while the details arrived, and in others 1 to 4. Those were the runs that served before their last details. While any read waited,
+`PendingReads` took its monitor twice for each stored record, on 16 threads. It now copies the waiting ids once for a batch, and merges them with its records.
+
+| A new JVM, 4 million records on 16 threads, 100 waiting reads; a busy machine | Seconds | Processor seconds |
+|---|---|---|
+| Before | 1.47, 1.15, 1.42, 1.72, 0.85, 0.68 | 1.4 to 6.7 |
+| A binary search for each record | 0.34, 0.29, 0.24 | 2.8 to 4.0 |
+| **A merge** | 0.18, 0.24, 0.26 | 1.4 to 1.9 |
 
 ## Built, and not kept
 
