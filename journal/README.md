@@ -85,6 +85,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [The cost of a cold start](rejoin-cold-start.md)
 - [A rejoin under overload](rejoin-overload.md)
 - [A standby process](standby.md)
+- [Stalls after a rejoin](rejoin-stalls.md)
 
 ## Requests and interfaces
 
@@ -115,6 +116,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 
 - [The deterministic simulator](simulator.md)
 - [Checking histories of real processes](history-checking.md)
+- [The independent check of release 0.3.0](release-check.md)
 - [The load generator and the measurement of rejoin](benchmark-method.md)
 - [The peers](peers.md)
 - [Assumptions, defaults and races](assumptions.md)

@@ -13,8 +13,22 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReaderTableTests {
+    @Test
+    @ExpectedToFail(value = "only the readers' clocks order registrations", withExceptions = AssertionError.class)
+    void readerMovesToAMachineWhoseClockIsBehind() {
+        int readerId = ReaderIds.toMemberId(1);
+        ReaderList.Reader moved = new ReaderList.Reader(readerId, "new:1", "");
+
+        ReaderTable table = ReaderTable.EMPTY
+                .withReader(new ReaderTable.Registration(new ReaderList.Reader(readerId, "old:1", ""), 2_000))
+                .withReader(new ReaderTable.Registration(moved, 1_000));
+
+        assertThat(table.getList().readers()).containsExactly(moved);
+    }
+
     @Test
     void tablesConvergeInAnyOrderAndNoRemovalIsUndone() {
         Random random = new Random(1);
