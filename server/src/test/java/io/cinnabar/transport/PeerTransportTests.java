@@ -9,6 +9,7 @@ import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.protocol.wire.ConnectionError;
@@ -349,6 +350,23 @@ final class PeerTransportTests {
         RawConnection refused = sendHello(originalHello);
         assertThat(PeerHello.decode(refused.readFrame().payload()).members()).isEqualTo(members);
         assertThat(ConnectionError.decode(refused.readFrame().payload()).code()).isEqualTo(Code.REPLACED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removedReplicaThatSendsNoMessageReceivesItsTombstone(boolean useTls) throws Exception {
+        cluster = new TestCluster(directory, 3, useTls);
+        Replica remaining = startReplica(1, PeerSettings.DEFAULT);
+        RecordingListener listener = new RecordingListener();
+        BlockingQueue<Runnable> storeTasks = new LinkedBlockingQueue<>();
+        MemberTable members = new MemberTable(cluster.configuration, 3, 0, new byte[0], _ -> {}, storeTasks::add);
+        cluster.startTransport(3, PeerSettings.DEFAULT, listener, members);
+        await().until(() -> listener.connectedPeers.contains(1)
+                && remaining.listener().connectedPeers.contains(3));
+
+        remaining.transport().removeReplicas(ReplicaSet.copyOf(List.of(3)));
+
+        assertThatThrownBy(storeTasks.take()::run).isInstanceOf(RemovedReplicaException.class);
     }
 
     @Test

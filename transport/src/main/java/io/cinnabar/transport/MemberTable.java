@@ -174,7 +174,11 @@ public final class MemberTable {
     }
 
     public boolean isRemoved() {
-        return getMember(members, replicaId).isRemoved();
+        return isRemoved(replicaId);
+    }
+
+    public boolean isRemoved(int memberId) {
+        return getMember(members, memberId).isRemoved();
     }
 
     List<Member> getMembers() {

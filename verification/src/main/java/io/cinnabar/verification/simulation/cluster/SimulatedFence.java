@@ -74,6 +74,10 @@ final class SimulatedFence {
         return table.isReplaced();
     }
 
+    boolean hasTombstone(int replicaId) {
+        return table.isRemoved(replicaId);
+    }
+
     /** Without one, each side would refuse and answer the other's hello for ever, since no connection closes here. */
     boolean hasCommonVersion(PeerHello hello) {
         return createHello(hello.senderId()).versions().overlaps(hello.versions());

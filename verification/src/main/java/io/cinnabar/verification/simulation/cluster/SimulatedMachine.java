@@ -46,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedMachine {
     private static final long START_WALL_MILLIS = 1_800_000_000_000L;
 
+    /** Far above the real transport's backoff of 250 ms, so that a removed replica runs long enough to meet faults. */
+    private static final long REDIAL_DELAY_NANOS = 5 * EventQueue.SECOND;
+
     private record RunningReplica(
             Replica replica,
             ChangeFeed feed,
@@ -75,6 +78,7 @@ public final class SimulatedMachine {
     private Runnable repairListener = () -> {};
     private Consumer<byte[]> executionListener = _ -> {};
     private long wallOffsetMillis;
+    private long nextRedialNanos;
     private int startCount;
     private boolean isDraining;
     private boolean hasDroppedEvents;
@@ -392,6 +396,7 @@ public final class SimulatedMachine {
                 new RunningReplica(replica, feed, threads, replica.getPeerListener(), fence, environment.membership());
         fence.start(process.listener()::onSuperseded);
         gaps.observeStart(this, replica.getGapIndex());
+        postponeRedial();
         scheduleTick(process, profile.tickNanos());
         network.onProcessStarted(endpointId);
     }
@@ -430,8 +435,32 @@ public final class SimulatedMachine {
         target.threads().schedule(ExecutorKind.CORE, intervalNanos, () -> {
             target.replica().tick();
             checker.observeStatus(target.replica().getStatus());
+            redialIfRemoved(target.fence());
             scheduleTick(target, intervalNanos);
         });
+    }
+
+    /**
+     * A real peer closes its connections to a removed replica, which dials again and is refused with the tombstone. So
+     * the replica also learns of its removal from a peer to which it sends no message.
+     */
+    private void redialIfRemoved(SimulatedFence fence) {
+        List<SimulatedMachine> peers = network.listPeersWithTombstone(endpointId);
+        if (peers.isEmpty()) {
+            postponeRedial();
+        } else if (context.events().getNanos() >= nextRedialNanos) {
+            context.trace("replica %d: redial", getId());
+            peers.forEach(peer -> network.sendHello(endpointId, peer.endpointId, fence.createHello(peer.getId())));
+            postponeRedial();
+        }
+    }
+
+    private void postponeRedial() {
+        nextRedialNanos = context.events().getNanos() + REDIAL_DELAY_NANOS;
+    }
+
+    boolean hasTombstone(int replicaId) {
+        return process != null && process.fence().hasTombstone(replicaId);
     }
 
     private void runTask(Runnable task) {

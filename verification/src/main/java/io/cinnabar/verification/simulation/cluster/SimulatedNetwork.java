@@ -260,7 +260,15 @@ public final class SimulatedNetwork {
         machines.forEach(peer -> resetConnection(endpointId, peer.getEndpointId()));
     }
 
-    /** Sends a hello alone, as the answer to one that was refused. */
+    /** Returns the machines that are connected to {@code endpointId} and have the tombstone of its replica id. */
+    List<SimulatedMachine> listPeersWithTombstone(int endpointId) {
+        int replicaId = getMachine(endpointId).getId();
+        return machines.stream()
+                .filter(peer -> links[endpointId][peer.getEndpointId()].isConnected && peer.hasTombstone(replicaId))
+                .toList();
+    }
+
+    /** Sends a hello alone, as a dial does, or as the answer to one that was refused. */
     void sendHello(int fromId, int toId, PeerHello hello) {
         send(fromId, toId, 0, hello, _ -> {});
     }
