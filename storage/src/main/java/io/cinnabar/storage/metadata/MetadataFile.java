@@ -47,6 +47,9 @@ final class MetadataFile {
     /** The files and seals that the next write makes obsolete, in ascending order of generation. */
     private List<String> names;
 
+    /** The last generation whose file {@link #write} has created, even if that call then failed. */
+    private long lastCreatedNumber;
+
     MetadataFile(FileSystem fileSystem) {
         this.fileSystem = fileSystem;
         names = fileSystem.listFiles().stream()
@@ -82,12 +85,18 @@ final class MetadataFile {
     long write(StoredMetadata metadata, LongConsumer beforeSeal) {
         long number = getLastNumber() + 1;
         String name = NAME_PREFIX + "-" + number;
+        boolean isRetry = number == lastCreatedNumber;
         try (FileHandle file = fileSystem.create(name)) {
+            lastCreatedNumber = number;
             FileIdentity identity = fileSystem.getIdentity(name);
             byte[] bytes = FORMAT.finish(
                     metadata.encode(FORMAT.begin().writeLong(identity.inode()).writeLong(identity.birthTimeNanos())));
             file.write(0, bytes, 0, bytes.length);
             file.sync();
+        }
+        if (isRetry) {
+            // Otherwise a power loss could keep the seal together with the failed attempt's file of the same name.
+            fileSystem.syncDirectory();
         }
         beforeSeal.accept(number);
         String sealName = formatSealName(name, fileSystem.getIdentity(name));

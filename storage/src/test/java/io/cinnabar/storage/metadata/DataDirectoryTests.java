@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cinnabar.protocol.VersionRange;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileIdentity;
 import io.cinnabar.storage.file.FileSystem;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTests {
     private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 2, 5);
@@ -165,6 +167,35 @@ class DataDirectoryTests {
 
             try (DataDirectory reopened = DataDirectory.open(fileSystem, IDENTITY)) {
                 assertThat(reopened.getCondition()).isEqualTo(Condition.INTACT);
+                assertThat(reopened.getMetadata().length).isIn(700, 900);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void powerLossDuringTheRetryOfARefusedWriteLeavesTheOldOrNewMetadataIntact(boolean isSealRefused) {
+        for (int seed = 0; seed < 500; seed++) {
+            MemoryFileSystem disk = new MemoryFileSystem(seed);
+            DataDirectory.format(disk, IDENTITY);
+            DataDirectory directory = DataDirectory.open(disk, IDENTITY);
+            directory.writeMetadata(new byte[700], /* storedCommitIndex= */ 0);
+            if (isSealRefused) {
+                disk.setMaxFileCount(disk.listFiles().size() + 1);
+            } else {
+                disk.setCapacityBytes(disk.getUsedBytes());
+            }
+            assertThatThrownBy(() -> directory.writeMetadata(new byte[800], /* storedCommitIndex= */ 0))
+                    .isInstanceOf(DiskFullException.class);
+            disk.setMaxFileCount(Integer.MAX_VALUE);
+            disk.setCapacityBytes(Long.MAX_VALUE);
+            disk.crashAfter(seed % 7);
+            assertThatThrownBy(() -> directory.writeMetadata(new byte[900], /* storedCommitIndex= */ 0))
+                    .isInstanceOf(SimulatedCrashException.class);
+            disk.losePower();
+
+            try (DataDirectory reopened = DataDirectory.open(disk, IDENTITY)) {
+                assertThat(reopened.getCondition()).as("seed=%d", seed).isEqualTo(Condition.INTACT);
                 assertThat(reopened.getMetadata().length).isIn(700, 900);
             }
         }
