@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
         description = "Runs replicas on a simulated network, disk and clock, with faults drawn from seeds.")
 final class SimulateCommand implements Callable<Integer> {
     /** A smaller set may lack a rare fault by chance. */
-    private static final int MIN_SEEDS_FOR_COVERAGE = 200;
+    private static final int MIN_SEEDS_FOR_COVERAGE = 1000;
 
     @Spec
     @SuppressWarnings("NullAway.Init")

@@ -39,6 +39,10 @@ class MembershipIT extends ClusterUnderLoad {
         load.waitForAcknowledgement();
         cluster.recoverAll();
         assertEveryReplicaHas(reference);
+        try (CinnabarClient newClient = CinnabarClient.connect(cluster.getClientSettings())) {
+            assertThat(Polling.waitForResult("a new client finds the voters", newClient::getMembersById))
+                    .containsOnlyKeys(4, 5, 6, 7, 8);
+        }
         load.stopAndAudit();
     }
 

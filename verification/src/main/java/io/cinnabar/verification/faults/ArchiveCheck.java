@@ -15,21 +15,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.function.Supplier;
 
 /** Runs an archiver through all faults, and checks that a restore from its directory has the cluster's digest. */
 final class ArchiveCheck implements AutoCloseable {
-    private final ClientSettings settings;
+    private final Supplier<ClientSettings> settingsSupplier;
     private final Path directory;
     private final Findings findings;
     private final Archiver archiver;
     private final Thread thread;
 
-    ArchiveCheck(ClientSettings settings, Path directory, Findings findings) {
-        this.settings = settings;
+    ArchiveCheck(Supplier<ClientSettings> settingsSupplier, Path directory, Findings findings) {
+        this.settingsSupplier = settingsSupplier;
         this.directory = directory;
         this.findings = findings;
         archiver = new Archiver(
-                settings,
+                settingsSupplier.get(),
                 directory.resolve("archive"),
                 new Archiver.Settings(Duration.ofMinutes(2), Duration.ofMinutes(1)));
         thread = Thread.ofPlatform().daemon().name("archiver").start(this::runArchiver);
@@ -39,7 +40,7 @@ final class ArchiveCheck implements AutoCloseable {
     void checkRestore() {
         waitForArchive();
         ClusterAdministrator.DigestComparison expected;
-        try (CinnabarClient client = CinnabarClient.connect(settings)) {
+        try (CinnabarClient client = CinnabarClient.connect(settingsSupplier.get())) {
             expected = new ClusterAdministrator(client, Polling.PROGRESS_TIMEOUT).compareDigests();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -72,7 +73,7 @@ final class ArchiveCheck implements AutoCloseable {
 
     /** Waits until the archive can restore a later time than the cluster's current one. */
     private void waitForArchive() {
-        try (CinnabarClient client = CinnabarClient.connect(settings)) {
+        try (CinnabarClient client = CinnabarClient.connect(settingsSupplier.get())) {
             long logTime = Polling.waitForResult("a replica answers", new EventFeed(client)::findLatestCursor)
                     .logTime();
             Polling.waitUntil("the archive passes log time " + logTime, () -> archiver.getRestorableTime() > logTime);

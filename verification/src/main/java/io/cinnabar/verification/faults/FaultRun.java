@@ -36,7 +36,7 @@ public record FaultRun(Duration duration, long seed, int requestsPerSecond, Cons
         try (FaultCluster cluster =
                 new FaultCluster(options.withStartArguments(FaultCluster.SMALL_LOG_ARGUMENTS), findings, eventLog)) {
             try (ArchiveCheck archive = new ArchiveCheck(
-                    cluster.getClientSettings(), cluster.getProcesses().getDirectory(), findings)) {
+                    cluster::getClientSettings, cluster.getProcesses().getDirectory(), findings)) {
                 cluster.recoverAll();
                 ReaderFaults readerFaults = new ReaderFaults(cluster, seed, findings, eventLog);
                 readerFaults.recoverAll();

@@ -13,6 +13,7 @@ import io.cinnabar.verification.faults.history.Promise;
 import io.cinnabar.verification.faults.workload.ClusterMonitor;
 import io.cinnabar.verification.faults.workload.Polling;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,7 +30,6 @@ public final class FaultCluster implements AutoCloseable {
 
     private final LocalCluster processes;
     private final PeerNetwork network;
-    private final ClientSettings clientSettings;
     private final ClusterMonitor monitor;
     private final Set<Integer> leavingIds = new HashSet<>();
     private final Findings findings;
@@ -41,9 +41,10 @@ public final class FaultCluster implements AutoCloseable {
         this.eventLog = eventLog;
         processes = LocalCluster.format(options.withPeerProxies(true));
         network = processes.getPeerNetwork().orElseThrow();
-        clientSettings = processes.placeClient(ClientSettings.load(processes.getClientPropertiesFile()));
         monitor = new ClusterMonitor(
-                clientSettings, ReplicaSet.createRange(options.replicaCount()).toList(), findings);
+                getClientSettings(),
+                ReplicaSet.createRange(options.replicaCount()).toList(),
+                findings);
     }
 
     public LocalCluster getProcesses() {
@@ -54,8 +55,13 @@ public final class FaultCluster implements AutoCloseable {
         return network;
     }
 
+    /** Reads the current settings, whose addresses each change of membership rewrites. */
     public ClientSettings getClientSettings() {
-        return clientSettings;
+        try {
+            return processes.placeClient(ClientSettings.load(processes.getClientPropertiesFile()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public ClusterMonitor getMonitor() {
