@@ -37,6 +37,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     private final ReadPipeline reads;
     private final LogTimeMonitor logTimeMonitor;
     private final Executor core;
+    private final ReplicaObserver observer;
     private final Raft raft;
     private final PayloadResolver payloads;
     private final LatencyHistogram syncDurations = new LatencyHistogram();
@@ -58,12 +59,14 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
             ReplicaStorage storage,
             ReadPipeline reads,
             LogTimeMonitor logTimeMonitor,
-            Executor core) {
+            Executor core,
+            ReplicaObserver observer) {
         this.environment = environment;
         this.storage = storage;
         this.reads = reads;
         this.logTimeMonitor = logTimeMonitor;
         this.core = core;
+        this.observer = observer;
         raft = new Raft(
                 settings.raft(),
                 environment.getReplicaId(),
@@ -230,6 +233,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     @Override
     public void saveMetadata(long sequence, byte[] metadata) {
         pendingMetadataSequence = sequence;
+        observer.onMetadataWriteStarted();
         long storedCommitIndex = raft.getStoredCommitIndex();
         boolean hasNewMembership = !storedMembership.equals(raft.getMembership());
         storedMembership = raft.getMembership();
@@ -245,6 +249,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
                         pendingMetadataSequence = 0;
                         raft.onMetadataSynced(sequence);
                     });
+                    observer.onMetadataWritten();
                 });
     }
 

@@ -116,7 +116,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         peerCommits = new PeerCommitMonitor(environment.membership(), environment.transport());
         reads = new ReadPipeline(settings.requests(), latencyMonitor);
         Topology topology = new Topology(environment.membership(), environment.site());
-        raftEffects = new RaftEffects(environment, topology, settings, storage, reads, logTimeMonitor, core);
+        raftEffects = new RaftEffects(environment, topology, settings, storage, reads, logTimeMonitor, core, observer);
         raft = raftEffects.getRaft();
         leadership = new LeadershipMonitor(
                 raft, topology, observer, settings.requests().leaderlessNanos());

@@ -27,6 +27,12 @@ public interface ReplicaObserver {
     /** The replica has found its state damaged or diverged. Its next metadata write records that. */
     default void onRepairStarted() {}
 
+    /** The replica has encoded its Raft metadata for a write. No other such write is in progress. */
+    default void onMetadataWriteStarted() {}
+
+    /** The write of the last {@link #onMetadataWriteStarted} is durable. Only this method runs on the metadata executor. */
+    default void onMetadataWritten() {}
+
     /** Reports whether the state uses a damaged file of details, whose reads are skipped. */
     default void onDetailsDamageChanged(boolean isDamaged) {}
 

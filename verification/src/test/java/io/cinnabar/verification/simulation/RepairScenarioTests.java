@@ -6,6 +6,8 @@ import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.storage.EntryType;
+import io.cinnabar.verification.simulation.cluster.EventQueue;
+import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulatedNetwork;
 import io.cinnabar.verification.simulation.fault.Divergence;
@@ -54,6 +56,38 @@ class RepairScenarioTests {
             victim.start();
 
             scenario.checkProgress();
+        }
+    }
+
+    /** The stall puts an older Raft metadata write and the change feed's loss marker before the write of the repair. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairSurvivesAPowerLossOnceItsOwnMetadataWriteIsDurable(boolean isRecorded) {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setCheckpointMillis(60_000))) {
+            SimulatedMachine victim = scenario.listFollowers().getFirst();
+            diverge(scenario, victim);
+            victim.stall(ExecutorKind.METADATA, 3 * EventQueue.SECOND);
+            scenario.runMillis(1500);
+            scenario.storeCheckpoint();
+            scenario.waitUntil(() -> victim.getChecker().getStartedRepairCount() == 1);
+            // No transfer may replace the diverged checkpoint before the power loss.
+            for (SimulatedMachine peer : scenario.listOthers(List.of(victim))) {
+                scenario.network.setLinkState(peer.getId(), victim.getId(), SimulatedNetwork.LinkState.DROPPING);
+            }
+            scenario.waitUntil(() -> victim.getDisk().listFiles().contains("events-incomplete"));
+            assertThat(victim.mayDiverge()).isTrue();
+            if (isRecorded) {
+                scenario.waitUntil(() -> !victim.mayDiverge());
+            }
+            victim.losePower();
+            scenario.network.heal();
+            victim.start();
+            scenario.runMillis(1000);
+            scenario.storeCheckpoint();
+
+            scenario.checkProgress();
+            // Without the record, the next digest detects the divergence again.
+            assertThat(victim.getChecker().getStartedRepairCount()).isEqualTo(isRecorded ? 1 : 2);
         }
     }
 

@@ -35,6 +35,13 @@ public final class ReplicaChecker implements ReplicaObserver {
     private long countedRecoveryMillis = -1;
     private int repairCount;
     private int startedRepairCount;
+
+    /** The repairs of this process that began after its last metadata write had started. */
+    private int unwrittenRepairCount;
+
+    /** The repairs that the metadata write in progress must record. */
+    private int writingRepairCount;
+
     private int failedTransferCount;
     private boolean hasDamagedDetails;
 
@@ -148,7 +155,22 @@ public final class ReplicaChecker implements ReplicaObserver {
     public void onRepairStarted() {
         remainingServingStatusCount = 0; // A repair cancels the transfer.
         startedRepairCount++;
-        repairListener.run();
+        unwrittenRepairCount++;
+    }
+
+    @Override
+    public void onMetadataWriteStarted() {
+        writingRepairCount = unwrittenRepairCount;
+        unwrittenRepairCount = 0;
+    }
+
+    /** Once a write that follows the start of a repair is durable, no crash may bring a wrong state back. */
+    @Override
+    public void onMetadataWritten() {
+        for (; writingRepairCount > 0; writingRepairCount--) {
+            mayBeDiverged = false;
+            repairListener.run();
+        }
     }
 
     @Override
@@ -162,11 +184,6 @@ public final class ReplicaChecker implements ReplicaObserver {
 
     public boolean hasDamagedDetails() {
         return hasDamagedDetails;
-    }
-
-    /** From here on no crash may bring a wrong state back. */
-    void onRepairRecorded() {
-        mayBeDiverged = false;
     }
 
     void expectEmptyDisk() {
@@ -228,6 +245,8 @@ public final class ReplicaChecker implements ReplicaObserver {
         remainingServingStatusCount = 0;
         countedRecoveryMillis = -1;
         repairCount = 0;
+        unwrittenRepairCount = 0;
+        writingRepairCount = 0;
         eventNames = Set.of();
     }
 

@@ -101,7 +101,7 @@ public final class SimulatedMachine {
         this.profile = profile;
         disk = new MemoryFileSystem(
                 "replica-" + identity.replicaId(), context.random().nextLong());
-        checker = new ReplicaChecker(context, identity.replicaId(), disk, this::handleRepair, this::hasGap);
+        checker = new ReplicaChecker(context, identity.replicaId(), disk, this::scheduleRepairListener, this::hasGap);
         membership = Membership.createInitial(identity.replicaCount());
         if (identity.replicaId() <= identity.replicaCount()) {
             ReplicaStorage.format(disk, identity, release);
@@ -413,11 +413,8 @@ public final class SimulatedMachine {
         }
     }
 
-    private void handleRepair() {
-        requireProcess().threads().notifyAfterMetadataWrite(() -> {
-            checker.onRepairRecorded();
-            context.events().schedule(0, repairListener);
-        });
+    private void scheduleRepairListener() {
+        context.events().schedule(0, repairListener);
     }
 
     private void interceptCommand(byte[] envelope) {

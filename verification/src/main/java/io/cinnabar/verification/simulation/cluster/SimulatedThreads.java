@@ -18,12 +18,9 @@ final class SimulatedThreads {
     private final MemoryFileSystem disk;
     private final Consumer<Runnable> taskRunner;
     private final ReplicaExecutors executors;
-    private final List<Runnable> metadataListeners = new ArrayList<>();
     private final long[] stallEndNanos = new long[ExecutorKind.values().length];
     private final long[] completedCounts = new long[ExecutorKind.values().length];
     private final List<Runnable> pausedSteps = new ArrayList<>();
-    private final List<Runnable> deferredListeners = new ArrayList<>();
-    private boolean isMetadataDeferred;
     private boolean isPaused;
     private boolean isStopped;
 
@@ -33,14 +30,13 @@ final class SimulatedThreads {
         this.context = context;
         this.disk = disk;
         this.taskRunner = taskRunner;
-        Executor metadata = new SerialExecutor(ExecutorKind.METADATA, profile.diskNanos());
         Executor background =
                 task -> schedule(ExecutorKind.BACKGROUND, context.drawDelay(profile.backgroundNanos()), task);
         executors = new ReplicaExecutors(
                 new SerialExecutor(ExecutorKind.CORE, profile.coreNanos()),
                 new SerialExecutor(ExecutorKind.LOG, profile.diskNanos()),
                 background,
-                task -> metadata.execute(attachMetadataListeners(task)),
+                new SerialExecutor(ExecutorKind.METADATA, profile.diskNanos()),
                 IntStream.range(0, profile.settings().engine().workerCount())
                         .<Executor>mapToObj(index -> new SerialExecutor(
                                 index == 0 ? ExecutorKind.FIRST_WORKER : ExecutorKind.OTHER_WORKERS,
@@ -67,11 +63,6 @@ final class SimulatedThreads {
         stallEndNanos[kind.ordinal()] = context.events().getNanos() + durationNanos;
     }
 
-    /** Runs {@code listener} after the first metadata write that is requested from now on. */
-    void notifyAfterMetadataWrite(Runnable listener) {
-        metadataListeners.add(listener);
-    }
-
     boolean isPaused() {
         return isPaused;
     }
@@ -93,24 +84,6 @@ final class SimulatedThreads {
 
     void stop() {
         isStopped = true;
-    }
-
-    private Runnable attachMetadataListeners(Runnable write) {
-        // The next task after a write that found no space repeats that write.
-        List<Runnable> source = isMetadataDeferred ? deferredListeners : metadataListeners;
-        List<Runnable> listeners = List.copyOf(source);
-        source.clear();
-        isMetadataDeferred = false;
-        return () -> {
-            long refusedCount = disk.getRefusedOperationCount();
-            write.run();
-            if (disk.getRefusedOperationCount() == refusedCount) {
-                listeners.forEach(Runnable::run);
-            } else {
-                deferredListeners.addAll(listeners);
-                isMetadataDeferred = true;
-            }
-        };
     }
 
     private void runStep(ExecutorKind kind, Runnable task) {
