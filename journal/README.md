@@ -127,4 +127,5 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 - [The time of the full test suite](test-time.md)
 - [Leads that the fixes had not tried](untried-leads.md)
 - [An earlier measurement of what the fixes cost](cost-of-fixes.md)
+- [The measurements of release 0.3.0](release-0.3.0-figures.md)
 - [Measurements of earlier releases and builds](earlier-measurements.md)

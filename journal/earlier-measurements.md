@@ -315,3 +315,67 @@ covers the loss and tearing of those.
 
 At commit `7aff4ab0`, two model-run checks with clients and checkers of their own found no violation on one machine: one in 248,000 commands and 378 faults on 3, 5 and 7
 replicas, and one in 488,000 commands and 86 faults on five. Eight upgrades from four earlier builds, half of them after a kill under load, and 19 restores lost nothing.
+
+## The performance page before the measurements of release 0.3.0
+
+Its figures are of builds between 0.2.0 and 0.3.0, or of earlier releases where marked †. It has the peers' commands for `throughput`.
+
+### Rejoin
+
+The replica is 24 million commands behind and has an intact disk, unless the row says otherwise.
+
+| Scenario | Voting, s | Serving, s | Rejoin, s | Target, s |
+|---|---|---|---|---|
+| `rejoin`, one machine | 1.5, 1.0, 1.0 | 4.0, 2.9, 3.0 | **5.2, 13.0, 9.0** | 1.5 |
+| Release 0.2.0, alternated with it | 1.1, 1.1, 1.0 | 3.1, 2.9, 2.8 | 3.5, 3.6, 3.4 | |
+| `rejoin --outage 3s` | 0.95 | 2.7 | 2.7 | 1.5 |
+| `takeover` | 0.14 | 1.2 | 1.3 | 1 |
+| `rejoin`, separate machines, seeds 1 to 3 | 0.9, 1.3, 0.7 | 5.3, 6.8, 3.8 | 8.3, 6.8, 3.8 | 4 |
+| The same with `--details 500` ‡ | | 5.2, 8.8, 47 | 6.5, 10.4, 47 | |
+| The same with 15.5 GB on disks of 25.6 GB ‡ | | 14 | 67 | |
+| The same with an empty disk | | 62 | 62 | |
+| `rejoin --replicas 3 --details 500 --state 20GB --trains 17000 --disk-size 31GB`, one machine, disks in memory | | 3.3 | 66 | 8 |
+
+In the first row the replica was complete after 3.3 to 4.2 s, and the survivors' worst second was 96, **70** and 85%. The later rows are of builds before it.
+Rows marked ‡ were not verified. They and the empty disk's give the replica's own time until it was complete. Between the separate machines TCP carried 370 to 790 MB/s, and
+their host withheld up to 3 of 8 cores. The survivors' worst second was 92 to 97% with the standard workload, **7 to 92% with tickets, and 2 to 11% with
+15.5 GB**; with 20 GB on one machine it was 97%.
+
+### Sustained peak
+
+| Scenario | Result | Target |
+|---|---|---|
+| `latency`, separate machines † | p99 of 13.5 and 25 ms | 10 ms |
+| `latency --rate 400k --duration 30s`, one machine | p99 of 350, 582 and 502 ms | 50 ms |
+| `throughput`, separate machines † | 600,000/s in two runs, one not verified | 1 million/s |
+| `throughput --state 1GB --directory /dev/shm/bench`, one run without the feed's files | 700,000/s; a shared disk allows about 500,000/s | 1 million/s |
+| `latency --interface http --threads 8 --duration 20s`, one run each | p99 of 31 ms at 60,000/s, and 104 ms at 80,000/s | 50 ms at 200,000/s |
+| `GET /v1/trips` with 9,000 trains, three replicas on 16 shared cores, no sales or TLS, one run | 23,400/s with a p99 of 7.1 ms | 20,000/s for each replica; 10 ms |
+| `retention --engines 4`: a billion commands and 62 million retries | The state stays at 433 MB; no retry applies twice | The same |
+| `execution`, one worker; 8 workers † | 0.5; 2.6 million/s | 1; 5.2 million/s |
+| `failover` after a kill; after a silent loss † | Gaps of 15 to 52 ms; 530 to 563 ms | 50; 600 ms |
+
+### Peers
+
+These runs on one machine are all of an earlier release. The [peers](../docs/benchmarks.md#peers) execute on one thread, and get their best case. A peer discards
+its disk for a rejoin, which is its faster route. On an earlier inventory, the best peer's best rejoin took 22.5 s.
+
+| | Cinnabar | Aeron Cluster | SOFAJRaft |
+|---|---|---|---|
+| `rejoin`, s | 5.0, 2.8, 3.3 | 75, 51, 115 | 29, 39, 42 |
+| Survivors' worst second, % | 78, 85, 88 | 0 | 21, 16, 6 |
+| `throughput`, thousand commands/s | 400, 400, 500 | None of those tried, 300, 300 | 200, 200, 250 |
+| `latency`: p99, ms | 4.6, 6.0, 6.8 | 8.9, 10.9, 76 | 35, 58, 75 |
+
+```sh
+export CINNABAR_JAVA_OPTIONS=-Dpeers.lingerMicros=2000
+bin/cinnabar bench rejoin --system aeron --disk empty --backlog 1M --warm-up 2s --window 1s
+bin/cinnabar bench rejoin --system jraft --disk empty --backlog 1M --warm-up 2s --window 1s
+export CINNABAR_JAVA_OPTIONS=-Dpeers.lingerMicros=1000
+aeron=$(echo --start-option=-{Daeron.yieldWhenIdle=true,Xms6g,Xmx6g,Xmn4g,XX:+AlwaysPreTouch})
+bin/cinnabar bench latency --system aeron --warm-up 20s --duration 30s $aeron
+bin/cinnabar bench latency --system jraft --warm-up 20s --duration 30s
+CINNABAR_JAVA_OPTIONS+=' -XX:-UseG1GC -XX:+UseZGC -XX:ZCollectionIntervalMinor=0.5'
+bin/cinnabar bench throughput --system aeron --threads 4 --rates 260k,300k,340k,380k,420k $aeron
+bin/cinnabar bench throughput --system jraft --threads 4 --rates 200k,250k,290k
+```

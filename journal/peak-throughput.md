@@ -117,3 +117,6 @@ The last row's rule was not built: its gain rests on 15 intervals, and it does n
 
 **Roofline of the tail.** In a slow phase the logs, events and details need 350 of the 410 MB/s at 400,000 commands/s, where 0.2.0 needed 250. So the feed lowers the disk's limit from about 650,000 to 470,000
 commands/s, and no pacing restores that. At 200,000/s the disk is 56% busy then, and the slowest sync of a typical 100 ms takes 6 to 7 ms. So a p99 of 5 ms is out of reach on this disk, whose slow phases are a third of the time.
+
+The release's run of 30 s at 400,000 commands/s, with all three changes, had a p99 of 393 ms. That is within the 350 to 582 ms before them, so **the longer deadline has no measured gain**,
+and it doubles the log that a restart at such rates may replay. An alternated comparison of at least 70 s should decide whether it stays.

@@ -91,3 +91,19 @@ On one machine five logs share a disk and the links are loopback, and the feed's
 machines. With a disk and 8 cores for each replica, and TLS: what are the times and the survivors' worst second for the standard rejoin, tickets,
 an empty disk, a short outage and 15 GB; the latency, the highest rate and the gap of a failover; and does the loss of a whole site stop sales for under
 700 ms? Five replicas and two generators answer that.
+
+### The answer
+
+The product code of 02368f7ee; one run each. [The manual](../docs/performance.md) has the figures. The links were not measured, so there is no link time. The hosts withheld 0.4 to 2.4 times
+the processor time that they gave a replica, and one machine was replaced before the runs because it took three times as long as the others to record its AOT cache.
+
+- **Standard.** The replica's own timeline was steady: voting at 1.0 s, images at 3.4 to 3.7, details at 5.1 to 5.8, and complete at 5.5 to 6.7. The benchmark's time was not, because it also needs
+  10 s of fast probes: the limit came out as 461 ms in the first cycle and 59 ms in the third, whose probes had a p99 of 244 to 1,363 ms. That cycle timed out, so the run was not verified.
+- **Tickets.** Images at 3.5 s and details at 8.4 s, for 1.7 GB. The survivors' p99 was 283 ms before the kill.
+- **Loss of a site.** Its two processes were paused, and restarted 120 s later. Verified, with no failed command. The second replica waited 7 s for the first, and still took 71% of its bytes from other sites.
+- **15 GB on 25 GB: worse than the [earlier run](large-state.md) of 67 s.** The replica had already fallen behind during the preload, and its disk stalled. After its restart it skipped 24 times in 130 s, gave up its checkpoint,
+  and received 14.9 GB where 4.2 were missing. It served 7 s after the load had ended, and was complete about 90 s later. Three other replicas had lagged and replayed, and all dropped events early. The worst second was 75% before the kill, 31% in
+  the outage and 26% afterwards. One run cannot tell the slow disk from the further skip that 622580424 added; an alternated comparison on `--disk-size` should come next.
+- The standard run was started three times: the first reused a cluster id, whose replicas rightly took their new directories for rollbacks, and the second left too little time for the preload.
+
+The failover, an empty disk and a short outage were not run on separate machines.
