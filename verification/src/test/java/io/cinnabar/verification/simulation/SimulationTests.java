@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTests {
     @Test
@@ -50,6 +51,18 @@ class SimulationTests {
     @Test
     void slowMajorityBesideAHungDiskAnswersRequests() {
         assertThat(Simulation.runSeed(52_002_801).violation()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "see journal/bugs/open-seeds.md", withExceptions = AssertionError.class)
+    void salesResumeAfterRestoredDisksAndUnreadableEvents() {
+        assertThat(Simulation.runSeed(8_018_233).violation()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "see journal/bugs/open-seeds.md", withExceptions = AssertionError.class)
+    void readerOnAnOldDiskEndsItsTransfer() {
+        assertThat(Simulation.runSeed(8_016_162).violation()).isNull();
     }
 
     @Test

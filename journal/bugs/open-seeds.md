@@ -1,0 +1,11 @@
+# Two seeds without progress, not fixed
+
+Seeds 8,000,001 to 8,020,000 on 7219b7986 had two failures. Neither loses data or answers wrongly. `SimulationTests` has both as expected failures; a change that
+shifts their course makes them pass without a fix, so script them before that.
+
+**8018233.** Replicas 1 and 5 run on restored copies, replica 4 has skipped, all disks had read errors, and the leader gave up a file of events that it could not read.
+Replicas 1 and 3 then transfer a state, and `TransferGuard` waits for events that no peer supplies. Neither votes, so nothing commits for 60 s. One replica alternates between
+plans to replay and to transfer. It resembles the wait beside replicas that are down, but here all five are connected. Which replica still has the events was not examined.
+
+**8016162.** A reader restarts on an old disk, at the end of the faults. For 60 s its log skips about once a second, each skip is followed by a new plan, and it never
+serves. The voters are unaffected. The cause was not examined; the further skip of 622580424 is one suspect.
