@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cinnabar</groupId>
     <artifactId>cinnabar</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>cinnabar-examples</artifactId>
   <description>A booking flow in Java, and a bank ledger on the same engine.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cinnabar</groupId>
     <artifactId>cinnabar</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>cinnabar-transport</artifactId>
   <description>Connections between replicas, and TLS.</description>

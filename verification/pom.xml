@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cinnabar</groupId>
     <artifactId>cinnabar</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>cinnabar-verification</artifactId>
   <description>Deterministic simulator, fault harness and history checker.</description>

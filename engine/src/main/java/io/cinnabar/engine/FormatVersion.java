@@ -29,6 +29,9 @@ public final class FormatVersion {
     /** Release 0.3.0. */
     public static final int V7 = 7;
 
+    /** Release 0.4.0. */
+    public static final int V8 = 8;
+
     /** The last version of this release. A replica writes that of its cluster, which is lower during an upgrade. */
     public static final int CURRENT = SoftwareVersion.FORMAT_VERSIONS.max();
 
