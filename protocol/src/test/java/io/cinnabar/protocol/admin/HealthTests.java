@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.SoftwareVersion;
+import io.cinnabar.protocol.VersionRange;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -15,6 +16,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HealthTests {
+    private static final VersionRange FINALIZED_VERSIONS =
+            new VersionRange(SoftwareVersion.FORMAT_VERSIONS.max(), SoftwareVersion.FORMAT_VERSIONS.max());
+
     private static final Instant NOW = Instant.parse("2040-01-01T00:00:00Z");
 
     @Test
@@ -77,7 +81,7 @@ class HealthTests {
                 false,
                 0,
                 List.of("The link is slow."),
-                SoftwareVersion.FORMAT_VERSIONS,
+                FINALIZED_VERSIONS,
                 "",
                 false,
                 null);
@@ -187,7 +191,7 @@ class HealthTests {
                 isAtMemoryLimit,
                 0,
                 List.of(),
-                SoftwareVersion.FORMAT_VERSIONS,
+                FINALIZED_VERSIONS,
                 "",
                 false,
                 null);
@@ -224,7 +228,7 @@ class HealthTests {
                         false,
                         0,
                         List.of(),
-                        SoftwareVersion.FORMAT_VERSIONS,
+                        FINALIZED_VERSIONS,
                         "",
                         false,
                         null),

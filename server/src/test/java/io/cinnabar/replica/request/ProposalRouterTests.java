@@ -50,7 +50,8 @@ class ProposalRouterTests implements PeerTransport {
     private static final int REPLICA_COUNT = 5;
 
     private final List<Integer> receiverIds = new ArrayList<>();
-    private ClusterVersion version = ClusterVersion.createUnstored();
+    private ClusterVersion version =
+            new ClusterVersion(new VersionRange(FormatVersion.CURRENT, FormatVersion.CURRENT), _ -> {});
 
     @Test
     void largePayloadGoesToTheLeaderAndToTheRecipientsOnly() {

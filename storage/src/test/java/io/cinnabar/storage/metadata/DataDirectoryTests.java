@@ -267,11 +267,11 @@ class DataDirectoryTests {
 
     @Test
     void unknownVersionIsRefusedUnmodified() {
-        ChecksummedContent futureFormat = new ChecksummedContent(0x4e4e_4943, 8);
+        ChecksummedContent futureFormat = new ChecksummedContent(0x4e4e_4943, 9);
         fileSystem.replaceFile("identity", futureFormat.finish(futureFormat.begin()));
 
         assertThatThrownBy(() -> DataDirectory.open(fileSystem, IDENTITY))
-                .hasMessageContainingAll("/data/identity", "expected version=7", "actual version=8");
+                .hasMessageContainingAll("/data/identity", "expected version=8", "actual version=9");
         assertThat(fileSystem.listFiles()).containsExactly("identity");
     }
 
