@@ -3,6 +3,7 @@ package io.cinnabar.inventory;
 import io.cinnabar.inventory.state.BookingTable;
 import io.cinnabar.inventory.state.DeclaredDepartures;
 import io.cinnabar.inventory.state.DepartureHeader;
+import io.cinnabar.inventory.state.Rules;
 import io.cinnabar.inventory.state.StoredDeparture;
 import io.cinnabar.inventory.state.StoredImportFence;
 import io.cinnabar.protocol.ByteWriter;
@@ -307,7 +308,9 @@ final class DepartureCommands {
 
     private boolean violatesEmptyCondition(DepartureHeader header) {
         return request.flag
-                && (header.hasBlockedSeats() || departures.get(0).getBookings().hasLiveShare());
+                && (header.hasBlockedSeats()
+                        || (Rules.forEntry(departures.getContext()).countsQuotasAsContent() && header.hasQuotas())
+                        || departures.get(0).getBookings().hasLiveShare());
     }
 
     private int countPurchasedBookings() {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
  * The behavior of the inventory that depends on an entry's {@link FormatVersion}. A change to what a command stores or
  * answers adds a field, so that a stored log replays to the same replies and bytes.
  *
+ * @param countsQuotasAsContent an import's condition that a departure is empty also fails if it has quotas
  * @param hasStopTimes stop times and delays decide when sales close and a departure retires
  * @param hasDepartureStates a departure stores its whole state, and stays listed after an operator retires it
  * @param hasBookingHistory departures keep the used ids and forwards of bookings that ended or moved
@@ -34,6 +35,7 @@ import java.util.stream.IntStream;
  */
 public record Rules(
         EngineRules engine,
+        boolean countsQuotasAsContent,
         boolean hasStopTimes,
         boolean hasDepartureStates,
         boolean hasBookingHistory,
@@ -71,6 +73,7 @@ public record Rules(
     private static Rules resolveRules(int version) {
         return new Rules(
                 EngineRules.forVersion(version),
+                /* countsQuotasAsContent= */ version >= FormatVersion.V8,
                 /* hasStopTimes= */ version >= FormatVersion.V3,
                 /* hasDepartureStates= */ version >= FormatVersion.V3,
                 /* hasBookingHistory= */ version >= FormatVersion.V3,

@@ -635,6 +635,7 @@ final class ModelInventory {
 
     private boolean isEmpty(ModelDeparture departure) {
         return departure.blockedSeats.isEmpty()
+                && departure.quotas.isEmpty()
                 && departure.listLiveBookings(now).isEmpty();
     }
 

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 /**
  * The validated trains of a feed.
  *
- * @param comparedDates the imported dates and their margin: the dates whose trains may run at the same time as theirs
+ * @param comparedDates the imported dates and their margin: the dates whose trains may run within {@link #NEARBY_SECONDS} of theirs
  * @param trains in order of date, on {@code comparedDates}
  * @param trainNames the names of {@code trains}, and the numbers or trip ids of the feed's trains on any date
  * @param coveredDates those of these dates on which the feed is valid or has a train
@@ -36,6 +36,9 @@ public record Timetable(
 
     /** The hours of a stop time have at most three digits. */
     public static final int MAX_RUN_DAY_COUNT = 42;
+
+    /** A train that runs within this time of a departure may be that departure, whatever their service dates. */
+    public static final int NEARBY_SECONDS = 12 * 3600;
 
     /** {@code stopCount} and {@code seatCount} are summed over departures; {@code tripCount} counts distinct trips. */
     public record Summary(

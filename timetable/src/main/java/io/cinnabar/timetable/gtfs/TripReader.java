@@ -97,9 +97,9 @@ final class TripReader {
         return runs;
     }
 
-    /** Returns by how many dates two trips that run at one time may differ, and at least 1 for moves across midnight. */
+    /** Returns by how many dates two trips that run within {@link Timetable#NEARBY_SECONDS} of each other may differ, and at least 1 for moves across midnight. */
     int getMarginDayCount() {
-        return Math.clamp(latestSeconds / SECONDS_PER_DAY, 1, Timetable.MAX_RUN_DAY_COUNT);
+        return Math.clamp((latestSeconds + Timetable.NEARBY_SECONDS) / SECONDS_PER_DAY, 1, Timetable.MAX_RUN_DAY_COUNT);
     }
 
     /** Returns the numbers of the trips of the imported route types, whatever their dates. */

@@ -39,6 +39,10 @@ final class DepartureReader {
     /** A definition, and the live bookings and blocked seats that refer to its indexes. */
     record Contents(DepartureDefinition definition, List<Booking> bookings, List<Seat> blockedSeats) {}
 
+    /** What a departure stores beside its definition and its summary. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Annotations(byte[] record, boolean hasQuotas) {}
+
     DepartureReader(OperationSubmitter submitter) {
         this.submitter = submitter;
     }
@@ -65,7 +69,7 @@ final class DepartureReader {
                 timetable.comparedDates().last());
         long startSeconds = timetable.trains().stream()
                 .filter(train -> timetable.settings().dates().contains(train.getDate()))
-                .mapToLong(train -> train.getItinerary().getStartSeconds() - PlanExecutor.DEFERRAL_WINDOW_SECONDS)
+                .mapToLong(train -> train.getItinerary().getStartSeconds() - Timetable.NEARBY_SECONDS)
                 .min()
                 .orElseThrow();
         List<LoadedDeparture> departures = new ArrayList<>();
@@ -77,11 +81,30 @@ final class DepartureReader {
                         .filter(summary -> dates.contains(summary.id().getServiceDate())
                                 || getEndSeconds(summary) >= startSeconds),
                 Pipeline.WINDOW / 2,
-                summary -> readDefinition(summary).thenCombine(readRecord(summary.id()), Map::entry),
+                summary -> readDefinition(summary)
+                        .thenCombine(
+                                readRecord(summary.id()).thenCombine(hasQuotas(summary.id()), Annotations::new),
+                                Map::entry),
                 (summary, result) -> result.getKey()
-                        .ifPresent(definition ->
-                                departures.add(factory.createDeparture(summary, definition, result.getValue()))));
+                        .ifPresent(definition -> departures.add(factory.createDeparture(
+                                summary, definition, result.getValue().record, result.getValue().hasQuotas))));
         return departures;
+    }
+
+    private CompletableFuture<Boolean> hasQuotas(DepartureId id) {
+        return submitter
+                .submit(new Query.GetQuotas(id), null)
+                .thenApply(result ->
+                        result.isAccepted() && !result.getValue().quotas().isEmpty());
+    }
+
+    CompletableFuture<DepartureSummary> readSummary(DepartureId id) {
+        return submitter.submit(new Query.GetSummaries(List.of(id)), null).thenApply(result -> {
+            if (!result.isAccepted() || result.getValue().isEmpty()) {
+                throw new ConcurrentChangeException(id);
+            }
+            return result.getValue().getFirst();
+        });
     }
 
     /** Reads the record of a departure, or those of the feeds if {@code id} is null. */

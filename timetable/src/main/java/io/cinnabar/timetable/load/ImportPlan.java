@@ -160,7 +160,7 @@ final class ImportPlan {
                     match,
                     null,
                     stopMapper.mapStops(loaded, loaded.getItinerary()).getNewIndexes(),
-                    false,
+                    !loaded.canGainBookings(),
                     false));
         }
     }
@@ -204,7 +204,7 @@ final class ImportPlan {
                         match,
                         merge.keptFields().isEmpty() ? null : after,
                         mapping.getNewIndexes(),
-                        loaded.isWithdrawn() || mapping.gainsSection(),
+                        !loaded.canGainBookings() || mapping.gainsSection(),
                         mayLoseSection));
             }
             return;
@@ -242,8 +242,9 @@ final class ImportPlan {
         if (!mapping.keepsEnds()
                 && (loaded.getState().status() == DepartureState.Status.CLOSED
                         || loaded.hasCancellation()
+                        || loaded.hasQuotas()
                         || merge.keptFields().contains(Field.COACHES))) {
-            return "it loses its first or last stop, so its closed sales, cancellation or coaches would not apply to that section; undo the change, or pass --overwrite-manual";
+            return "it loses its first or last stop, so its closed sales, cancellation, quotas or coaches would not apply to that section; undo the change, or pass --overwrite-manual";
         }
         if (loaded.getState().cancellation().stopIndexes().stream()
                 .anyMatch(index -> mapping.getNewIndexes().get(index) < 0)) {

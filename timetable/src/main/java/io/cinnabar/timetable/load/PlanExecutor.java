@@ -26,6 +26,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -41,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a plan so that no train gains a section before the departure that had it has lost it, wherever the import is
- * interrupted. Each step awaits its results, and a rejection defers the gains that may depend on it.
+ * interrupted, and whatever an operator does meanwhile. Each step awaits its results, and a rejection defers the gains that may depend on it.
  */
 final class PlanExecutor {
     /** A train within this time of an unresolved departure, on its stops, is not loaded. */
@@ -62,6 +64,9 @@ final class PlanExecutor {
     /** The departures whose sales this import has closed until it replaces them, with their states. */
     private final Map<LoadedDeparture, DepartureState> suspendedStates = new LinkedHashMap<>();
 
+    /** The loads whose departures have their new definition, but are not yet back on sale. */
+    private final Set<Load> stagedLoads = new HashSet<>();
+
     private int checkedUnresolvedCount;
 
     PlanExecutor(FencedSubmitter submitter, DepartureReader reader, FeedScope scope, ImportPlan plan) {
@@ -81,8 +86,9 @@ final class PlanExecutor {
         suspendDepartures();
         deferDependentLoads();
         resumeDeferredDepartures();
-        sendLoads(Load::mayLoseSection);
+        stageLoads();
         deferDependentLoads();
+        reopenStagedDepartures();
         sendLoads(load -> !load.isCreation());
         sendLoads(Load::isCreation);
     }
@@ -106,7 +112,7 @@ final class PlanExecutor {
     /** Two departures may exchange sections, so no order of their replacements is safe while they are on sale. */
     private void suspendDepartures() {
         List<Load> loads = pendingLoads.stream()
-                .filter(load -> load.mayLoseSection() && load.getLoaded().isOnSale())
+                .filter(load -> load.mayLoseSection() && load.getLoaded().canGainBookings())
                 .toList();
         if (loads.isEmpty()) {
             return;
@@ -175,18 +181,60 @@ final class PlanExecutor {
     private void sendLoads(Predicate<Load> isSelected) {
         List<Load> loads = pendingLoads.stream().filter(isSelected).toList();
         loads.forEach(pendingLoads::remove);
+        runLoads(loads, load -> submitLoad(load, false), this::recordResult);
+    }
+
+    /** Replaces the departures that both gain and may lose a section, and leaves them off sale until every loss is confirmed. */
+    private void stageLoads() {
+        runLoads(
+                pendingLoads.stream().filter(Load::mayLoseSection).toList(),
+                load -> submitLoad(load, true),
+                (load, result) -> {
+                    if (result.isAccepted()) {
+                        stagedLoads.add(load);
+                    } else {
+                        pendingLoads.remove(load);
+                        recordResult(load, result);
+                    }
+                });
+    }
+
+    private void reopenStagedDepartures() {
+        List<Load> loads = pendingLoads.stream().filter(stagedLoads::contains).toList();
+        loads.forEach(pendingLoads::remove);
+        runLoads(loads, this::submitReopening, (load, result) -> {
+            if (!result.isAccepted()) {
+                recordRejection(load.match().id(), result.getRejection());
+            }
+        });
+    }
+
+    /** The replacement has renumbered the cancelled stops, so the expected state is read again. */
+    private CompletableFuture<Result<Change>> submitReopening(Load load) {
+        DepartureDefinition definition = plan.createDefinition(load);
+        String source = plan.mergeFields(load.match()).record().formatSource();
+        return reader.readSummary(load.match().id()).thenCompose(summary -> {
+            if (summary.state().definitionHash() != definition.computeHash()
+                    || summary.state().status() == DepartureState.Status.RETIRED) {
+                throw new ConcurrentChangeException(summary.id());
+            }
+            return submitter.submitCommand(new Command.ImportDeparture(definition, source, summary.state()));
+        });
+    }
+
+    private void runLoads(
+            List<Load> loads,
+            Function<Load, CompletableFuture<Result<Change>>> request,
+            BiConsumer<Load, Result<Change>> consumer) {
         int maxDefinitionBytes = loads.stream()
                 .mapToInt(load -> Limits.MAX_DEPARTURE_RECORD_BYTES + estimateMaxBytes(plan.createDefinition(load)))
                 .max()
                 .orElse(1);
         Pipeline.run(
-                loads.stream(),
-                Math.min(Pipeline.WINDOW, MAX_IN_FLIGHT_BYTES / maxDefinitionBytes),
-                this::submitLoad,
-                this::recordResult);
+                loads.stream(), Math.min(Pipeline.WINDOW, MAX_IN_FLIGHT_BYTES / maxDefinitionBytes), request, consumer);
     }
 
-    private CompletableFuture<Result<Change>> submitLoad(Load load) {
+    private CompletableFuture<Result<Change>> submitLoad(Load load, boolean keepsStatus) {
         LoadedDeparture loaded = load.match().loaded();
         FieldMerge merge = plan.mergeFields(load.match());
         DepartureDefinition definition = requireNonNullElse(load.mergedDefinition(), merge.target());
@@ -199,7 +247,7 @@ final class PlanExecutor {
                         suspendedStates.getOrDefault(loaded, loaded.getState()),
                         load.mayLoseSection() && !loaded.isProtected(),
                         load.newStopIndexes());
-        return submitter.submitCommand(command, merge.record().encode(), false);
+        return submitter.submitCommand(command, merge.record().encode(), keepsStatus);
     }
 
     /** Removes the pending gains on the dates around each unresolved departure. Their departures keep their sections. */
@@ -231,10 +279,14 @@ final class PlanExecutor {
                     pendingLoads.remove(load);
                     recordConflict(
                             load.match().id(),
-                            List.of("not loaded, because it may take over a section of " + blocker.getId()),
+                            List.of("%s, because it may take over a section of %s"
+                                    .formatted(
+                                            stagedLoads.contains(load) ? "off sale" : "not loaded", blocker.getId())),
                             List.of());
                     if (load.mayLoseSection()
-                            && (load.getLoaded().isOnSale() || load.getLoaded().isProtected())) {
+                            && !stagedLoads.contains(load)
+                            && (load.getLoaded().canGainBookings()
+                                    || load.getLoaded().isProtected())) {
                         blockers.add(load.getLoaded());
                     }
                 }
@@ -306,13 +358,20 @@ final class PlanExecutor {
         if (result.isAccepted()) {
             createdCount += load.isCreation() ? 1 : 0;
         } else if (result.getRejection().cause() == Rejection.Cause.RETIRE_TIME_PASSED
-                && (load.isCreation() || !load.getLoaded().isOnSale())) {
+                && (load.isCreation() || !keepsSellableSection(load))) {
             plan.differences.remove(load.match().id());
             expiredCount++;
         } else {
             recordRejection(load.match().id(), result.getRejection());
             dropLoad(load);
         }
+    }
+
+    /** Returns whether the departure of a rejected load is on sale, or can be booked on a section that it was to lose. */
+    private boolean keepsSellableSection(Load load) {
+        LoadedDeparture loaded = load.getLoaded();
+        return loaded.isOnSale()
+                || (load.mayLoseSection() && loaded.canGainBookings() && !suspendedStates.containsKey(loaded));
     }
 
     private void dropLoad(Load load) {

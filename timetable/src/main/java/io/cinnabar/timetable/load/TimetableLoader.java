@@ -139,7 +139,8 @@ public final class TimetableLoader {
         inputs.storeRecord(submitter, plan.resolution);
         PlanExecutor executor = new PlanExecutor(submitter, reader, scope, plan);
         try {
-            executor.executePlan(options.withdrawals() == Policy.APPLY_FEED);
+            // Without a flag, no absent departure is on sale. They are withdrawn too, or a delay could reopen them.
+            executor.executePlan(options.withdrawals() != Policy.KEEP_CLUSTER);
         } finally {
             createdCount = executor.createdCount;
             expiredCount = executor.expiredCount;

@@ -7,6 +7,7 @@ import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.timetable.csv.TrainNumbers;
 import io.cinnabar.timetable.gtfs.DateRange;
+import io.cinnabar.timetable.gtfs.Timetable;
 import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.Call;
@@ -35,8 +36,8 @@ public final class LoadedDeparture {
         }
 
         public LoadedDeparture createDeparture(
-                DepartureSummary summary, DepartureDefinition definition, byte[] storedRecord) {
-            return new LoadedDeparture(summary, definition, storedRecord, this);
+                DepartureSummary summary, DepartureDefinition definition, byte[] storedRecord, boolean hasQuotas) {
+            return new LoadedDeparture(summary, definition, storedRecord, hasQuotas, this);
         }
     }
 
@@ -44,6 +45,7 @@ public final class LoadedDeparture {
     private final Itinerary itinerary;
     private final @Nullable Instant retireTime;
     private final boolean hasCloseTime;
+    private final boolean hasQuotas;
     private final DepartureRecord record;
     private final long storedRecordHash;
 
@@ -51,8 +53,13 @@ public final class LoadedDeparture {
     private final boolean hasRecord;
 
     private LoadedDeparture(
-            DepartureSummary summary, DepartureDefinition definition, byte[] storedRecord, Factory factory) {
+            DepartureSummary summary,
+            DepartureDefinition definition,
+            byte[] storedRecord,
+            boolean hasQuotas,
+            Factory factory) {
         this.summary = summary;
+        this.hasQuotas = hasQuotas;
         Itinerary stops = Itinerary.fromStops(definition.stops());
         itinerary =
                 new Itinerary(stops.originSeconds(), factory.sharedCalls.computeIfAbsent(stops.calls(), key -> key));
@@ -79,7 +86,19 @@ public final class LoadedDeparture {
         return summary.state();
     }
 
-    /** A cancelled departure counts, because reinstating it returns it to sale. */
+    /**
+     * Returns whether it is neither withdrawn nor retired. A move, a delay or a reopening can add a booking to any such
+     * departure, so every rule that prevents a second sale of a seat tests this, and not {@link #isOnSale}.
+     */
+    public boolean canGainBookings() {
+        return switch (getState().status()) {
+            case OPEN -> true;
+            case CLOSED -> !getState().removedFromTimetable();
+            case WITHDRAWN, RETIRED -> false;
+        };
+    }
+
+    /** Returns whether customers would notice its withdrawal. A cancelled departure counts, because it can be reinstated. */
     public boolean isOnSale() {
         return summary.salesOpen()
                 || (getState().cancellation().isWhole() && getState().status() == DepartureState.Status.OPEN);
@@ -110,7 +129,7 @@ public final class LoadedDeparture {
     public DepartureState createSuspendedState(SuspensionMarker marker) {
         DepartureState state = getState();
         return new DepartureState(
-                DepartureState.Status.WITHDRAWN,
+                state.status() == DepartureState.Status.CLOSED ? state.status() : DepartureState.Status.WITHDRAWN,
                 state.definitionHash(),
                 state.origin(),
                 marker.prependTo(getSource()),
@@ -175,6 +194,10 @@ public final class LoadedDeparture {
         return summary.hasBlockedSeats();
     }
 
+    public boolean hasQuotas() {
+        return hasQuotas;
+    }
+
     /** Returns whether it has bookings or manual changes, which a second departure of its train would lack. */
     public boolean isProtected() {
         return hasBookings() || !listManualChanges().isEmpty();
@@ -185,6 +208,9 @@ public final class LoadedDeparture {
         List<String> changes = new ArrayList<>(0);
         if (hasBlockedSeats()) {
             changes.add("blocked seats");
+        }
+        if (hasQuotas) {
+            changes.add("quotas");
         }
         if (getState().status() == DepartureState.Status.CLOSED) {
             changes.add("closed sales");
@@ -258,12 +284,13 @@ public final class LoadedDeparture {
         return new Alignment(record.calls(), DepartureRecord.hashStations(train.getItinerary()));
     }
 
-    /** Returns whether {@code train} has its date or an adjacent one, or is under way at the same time. */
+    /** Returns whether {@code train} has its date or an adjacent one, or is under way within {@link Timetable#NEARBY_SECONDS} of it. */
     boolean isNear(Train train) {
         return Math.abs(train.getDate().toEpochDay() - getId().getServiceDate().toEpochDay()) <= 1
                 || (train.getItinerary().getStartSeconds()
-                                <= record.latestStopTime().getEpochSecond()
-                        && itinerary.originSeconds() <= train.getItinerary().getEndSeconds());
+                                <= record.latestStopTime().getEpochSecond() + Timetable.NEARBY_SECONDS
+                        && itinerary.originSeconds() - Timetable.NEARBY_SECONDS
+                                <= train.getItinerary().getEndSeconds());
     }
 
     /** Orders candidates for a message: those with a common section precede the others, each by their distance in time. */

@@ -9,6 +9,7 @@ import io.cinnabar.timetable.gtfs.Train;
 import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.ItineraryIndex;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -84,7 +85,8 @@ final class Questions {
     boolean needsIdentity(LoadedDeparture departure) {
         Matching.Match match = matchesByDeparture.get(departure);
         return departure.isProtected()
-                || (departure.isOnSale() && (match == null ? !scope.isExpected(departure) : !scope.isLoaded(match)));
+                || (departure.canGainBookings()
+                        && (match == null ? !scope.isExpected(departure) : !scope.isLoaded(match)));
     }
 
     boolean isChanged(Train train) {
@@ -186,11 +188,13 @@ final class Questions {
 
     private Stream<Train> streamNearbyAdditions(LoadedDeparture departure) {
         LocalDate date = departure.getId().getServiceDate();
+        LocalDate endDate = LocalDate.ofInstant(departure.getRecord().latestStopTime(), ZoneOffset.UTC);
+        // Two dates cover the nearby time and the offset of any time zone.
         return additionsByDate
                 .subMap(
                         date.minusDays(timetable.getMarginDayCount() + 1L),
                         true,
-                        date.plusDays(departure.getItinerary().countWholeDays() + 2),
+                        (endDate.isAfter(date) ? endDate : date).plusDays(2),
                         true)
                 .values()
                 .stream()

@@ -189,7 +189,7 @@ public final class Resolution {
                 .forEach(overlaps::add);
         Map<LoadedDeparture, Set<Train>> candidatesByDeparture = new LinkedHashMap<>();
         for (LoadedDeparture departure : departures) {
-            if (!questions.needsIdentity(departure) && !(isFrozen(departure) && departure.isOnSale())) {
+            if (!questions.needsIdentity(departure) && !(isFrozen(departure) && departure.canGainBookings())) {
                 continue;
             }
             Set<Train> candidates = listCandidates(departure);

@@ -15,9 +15,10 @@ public record SuspensionMarker(long importId, long neighborHash) {
     private static final String PREFIX = "suspended ";
     private static final Pattern FORMAT = Pattern.compile(PREFIX + "([0-9a-f]{16}) ([0-9a-f]{16}) ");
 
-    /** Returns null unless a departure with {@code state} is suspended, and no operator has opened or closed it since. */
+    /** Returns null unless a departure with {@code state} is suspended, and no operator has opened it since. */
     public static @Nullable SuspensionMarker find(DepartureState state) {
-        if (state.status() != DepartureState.Status.WITHDRAWN) {
+        if (state.status() != DepartureState.Status.WITHDRAWN
+                && !(state.status() == DepartureState.Status.CLOSED && state.removedFromTimetable())) {
             return null;
         }
         Matcher fields = FORMAT.matcher(state.importSource());

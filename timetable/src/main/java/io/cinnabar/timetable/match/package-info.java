@@ -12,7 +12,7 @@
  *
  * <p>Identity. A departure is protected if it has bookings or a manual change. An addition is a train that the import
  * loads for the first time, reopens, extends, or moves by over 30 minutes. It is nearby on the same or an adjacent
- * date, or while both are under way. A protected departure gets a question if it has candidates:
+ * date, or if it runs within 12 hours of the departure. A protected departure gets a question if it has candidates:
  *
  * <ul>
  *   <li>Has a train with equal key, calls and times: None
@@ -23,7 +23,7 @@
  * </ul>
  *
  * <p>A changed train that is closer to its times is a candidate too, as is its own train if a row gives that another
- * name. The third case also covers an unprotected departure that stays on sale without a train, and one on a date
+ * name. The third case also covers an unprotected departure that is not withdrawn although it has no train, and one on a date
  * outside the feed that the feed repeats a week later. In that case, a train on a newly loaded date is no candidate if
  * it repeats the departure of seven days earlier.
  *

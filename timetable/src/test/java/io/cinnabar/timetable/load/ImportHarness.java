@@ -50,8 +50,7 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     static final LoadOptions DEFAULTS = new LoadOptions("", Policy.STOP, Policy.STOP, false);
     static final LoadOptions CLOSE_WITHDRAWN = new LoadOptions("", Policy.APPLY_FEED, Policy.STOP, false);
 
-    private static final long NOW =
-            DATE.minusDays(10).atStartOfDay().toInstant(ZoneOffset.UTC).toEpochMilli();
+    long logTime = DATE.minusDays(10).atStartOfDay().toInstant(ZoneOffset.UTC).toEpochMilli();
 
     DateRange dates = new DateRange(DATE, DATE);
     DateRange serviceDates = new DateRange(DATE.minusDays(5), DATE.plusDays(20));
@@ -98,12 +97,12 @@ final class ImportHarness implements OperationSubmitter, AutoCloseable {
     <R> R execute(Operation<R> operation) {
         ByteWriter request = new ByteWriter();
         requestCount++;
-        operation.encode(request, Hashes.mixBits(requestCount), requestCount, NOW + 1000);
+        operation.encode(request, Hashes.mixBits(requestCount), requestCount, logTime + 1000);
         ByteWriter result = new ByteWriter();
         if (operation.isCommand()) {
-            engine.executeCommand(request.finish(), 0, NOW, result);
+            engine.executeCommand(request.finish(), 0, logTime, result);
         } else {
-            engine.executeRead(request.finish(), 0, NOW, result);
+            engine.executeRead(request.finish(), 0, logTime, result);
         }
         ByteReader reader = new ByteReader(result.finish());
         assertThat(ResultCode.read(reader)).isEqualTo(ResultCode.EXECUTED);

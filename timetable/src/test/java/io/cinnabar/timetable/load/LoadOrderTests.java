@@ -165,7 +165,9 @@ class LoadOrderTests extends ImportTestBase {
         interruptImport(3, RETIMED_TRIPS);
         harness.blockSeat(createId("x"), 1);
         harness.importTrips(SKIP_CONFLICTS, RETIMED_TRIPS);
-        assertOnSale("t AB 08:45");
+        assertOnSale();
+        loadAfterAccepting(CLOSE_WITHDRAWN, RETIMED_TRIPS);
+        assertOnSale("t AB 08:45", "x EF 08:45");
     }
 
     @Test
