@@ -14,6 +14,7 @@ import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -116,7 +117,7 @@ public final class Disruptions {
                 submitter,
                 source,
                 List.copyOf(targets),
-                bookingIds == null ? Set.of() : Set.copyOf(bookingIds),
+                bookingIds == null ? Set.of() : new TreeSet<>(bookingIds),
                 isDryRun);
         return submitRun(move::runPass)
                 .thenApply(result -> {

@@ -7,6 +7,7 @@ import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineNumbers;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.Query;
 import java.util.List;
@@ -152,7 +153,7 @@ public final class NamedInventory {
             throw new IllegalArgumentException("an exchange requires expectedVersion of at least 1");
         }
         checkCount("line count", lines.size(), Limits.MAX_LINES_PER_BOOKING);
-        Command.Cancel removal = new Command.Cancel(reference, expectedVersion, Set.copyOf(lineNumbers));
+        Command.Cancel removal = new Command.Cancel(reference, expectedVersion, LineNumbers.copyToSet(lineNumbers));
         if (removal.lineNumbers().size() < lineNumbers.size()) {
             throw new IllegalArgumentException("lineNumbers contains a number twice");
         }
@@ -180,7 +181,7 @@ public final class NamedInventory {
         if (expectedVersion == Command.ANY_VERSION) {
             throw new IllegalArgumentException("an amendment requires expectedVersion of at least 1");
         }
-        Set<Integer> lineNumbers = Set.copyOf(removedLineNumbers);
+        Set<Integer> lineNumbers = LineNumbers.copyToSet(removedLineNumbers);
         byte[] detailsCopy = details == null ? null : details.clone();
         if (lines.isEmpty()) {
             return update(

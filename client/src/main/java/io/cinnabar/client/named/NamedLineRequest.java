@@ -3,6 +3,7 @@ package io.cinnabar.client.named;
 import static java.util.Objects.requireNonNullElse;
 
 import io.cinnabar.protocol.inventory.Gender;
+import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.SeatCriteria;
 import java.time.LocalDate;
@@ -58,6 +59,7 @@ public record NamedLineRequest(
             if (travelClass != null || seatCount != null) {
                 throw new IllegalArgumentException("a line has either named seats, or a class and a seat count");
             }
+            NamedInventory.checkCount("seat count", seats.size(), Limits.MAX_BOOKED_SEATS_PER_DEPARTURE);
             Set<NamedSeat> distinctSeats = new HashSet<>();
             for (NamedSeat seat : seats) {
                 RequiredFields.check("seats[]", seat);

@@ -2,7 +2,7 @@ package io.cinnabar.protocol.inventory;
 
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,15 +37,17 @@ public record Coach(
         Limits.checkLabel("travelClass", travelClass);
         Limits.checkRange("seat count", seatLabels.size(), 1, Limits.MAX_SEATS_PER_COACH);
         seatLabels = List.copyOf(seatLabels);
-        Set<String> distinctLabels = new HashSet<>(2 * seatLabels.size());
+        Map<String, Integer> indexesByLabel = new HashMap<>(2 * seatLabels.size());
         for (String seatLabel : seatLabels) {
             Limits.checkLabel("seat label", seatLabel);
-            if (!distinctLabels.add(seatLabel)) {
+            if (indexesByLabel.put(seatLabel, indexesByLabel.size()) != null) {
                 throw new IllegalArgumentException("coach=%s has seat label=%s twice".formatted(label, seatLabel));
             }
         }
-        seatProperties = seatProperties == null ? null : normalizeProperties(label, seatLabels, seatProperties);
-        compartments = compartments == null ? null : normalizeCompartments(label, seatLabels, compartments);
+        seatProperties =
+                seatProperties == null ? null : normalizeProperties(label, seatLabels, indexesByLabel, seatProperties);
+        compartments =
+                compartments == null ? null : normalizeCompartments(label, seatLabels, indexesByLabel, compartments);
     }
 
     /** Creates a coach without properties and compartments. */
@@ -78,10 +80,11 @@ public record Coach(
 
     /** Returns the properties of a seat, in alphabetical order. */
     public List<String> listProperties(String seatLabel) {
-        return seatProperties == null
+        int seatIndex = seatProperties == null ? -1 : seatLabels.indexOf(seatLabel);
+        return seatProperties == null || seatIndex < 0
                 ? List.of()
                 : seatProperties.entrySet().stream()
-                        .filter(entry -> entry.getValue().contains(seatLabel))
+                        .filter(entry -> SeatSubset.getIndexes(entry.getValue()).get(seatIndex))
                         .map(Map.Entry::getKey)
                         .toList();
     }
@@ -103,10 +106,12 @@ public record Coach(
     public boolean isSeatKept(String seatLabel, Coach replacement, boolean dependsOnCompartment) {
         return travelClass.equals(replacement.travelClass)
                 && kind == replacement.kind
-                && listProperties(seatLabel).stream()
-                        .filter(Coach::isRestricted)
-                        .allMatch(property ->
-                                replacement.listProperties(seatLabel).contains(property))
+                && (seatProperties == null
+                        || replacement
+                                .listProperties(seatLabel)
+                                .containsAll(listProperties(seatLabel).stream()
+                                        .filter(Coach::isRestricted)
+                                        .toList()))
                 && (!dependsOnCompartment
                         || Set.copyOf(findCompartment(seatLabel))
                                 .equals(Set.copyOf(replacement.findCompartment(seatLabel))));
@@ -121,10 +126,10 @@ public record Coach(
     }
 
     /** Returns the indexes of {@code labels}, which must be distinct seats of the coach. */
-    static BitSet findIndexes(String coachLabel, List<String> seatLabels, List<String> labels) {
+    private static BitSet findIndexes(String coachLabel, Map<String, Integer> indexesByLabel, List<String> labels) {
         BitSet indexes = new BitSet();
         for (String seatLabel : labels) {
-            int index = seatLabels.indexOf(seatLabel);
+            int index = indexesByLabel.getOrDefault(seatLabel, -1);
             if (index < 0 || indexes.get(index)) {
                 throw new IllegalArgumentException(
                         "a property or compartment of coach=%s has seat label=%.64s, which is unknown or repeated"
@@ -136,29 +141,37 @@ public record Coach(
     }
 
     private static @Nullable Map<String, List<String>> normalizeProperties(
-            String label, List<String> seatLabels, Map<String, List<String>> properties) {
+            String label,
+            List<String> seatLabels,
+            Map<String, Integer> indexesByLabel,
+            Map<String, List<String>> properties) {
         Limits.checkRange("seat property count", properties.size(), 0, Limits.MAX_SEAT_PROPERTIES);
         Map<String, List<String>> sorted = new TreeMap<>();
         properties.forEach((property, labels) -> {
             checkProperty(property);
             sorted.put(
                     property,
-                    findIndexes(label, seatLabels, labels).stream()
-                            .mapToObj(seatLabels::get)
-                            .toList());
+                    labels instanceof SeatSubset subset && subset.isSubsetOf(seatLabels)
+                            ? subset
+                            : new SeatSubset(seatLabels, findIndexes(label, indexesByLabel, labels)));
         });
         sorted.values().removeIf(List::isEmpty);
         return sorted.isEmpty() ? null : Collections.unmodifiableMap(sorted);
     }
 
     private static @Nullable List<List<String>> normalizeCompartments(
-            String label, List<String> seatLabels, List<List<String>> compartments) {
+            String label,
+            List<String> seatLabels,
+            Map<String, Integer> indexesByLabel,
+            List<List<String>> compartments) {
         findIndexes(
-                label, seatLabels, compartments.stream().flatMap(List::stream).toList());
+                label,
+                indexesByLabel,
+                compartments.stream().flatMap(List::stream).toList());
         Map<Integer, List<String>> byFirstIndex = new TreeMap<>();
         for (List<String> labels : compartments) {
             Limits.checkRange("seat count of a compartment", labels.size(), 1, Limits.MAX_BOOKED_SEATS_PER_DEPARTURE);
-            BitSet indexes = findIndexes(label, seatLabels, labels);
+            BitSet indexes = findIndexes(label, indexesByLabel, labels);
             if (indexes.length() - indexes.nextSetBit(0) != labels.size()) {
                 throw new IllegalArgumentException(
                         "compartment=%s of coach=%s has seats that are not adjacent in its seat labels"

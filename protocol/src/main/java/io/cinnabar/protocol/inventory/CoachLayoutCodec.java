@@ -27,8 +27,7 @@ final class CoachLayoutCodec {
         Map<String, List<String>> properties = requireNonNullElse(coach.seatProperties(), Map.of());
         writer.writeByte(properties.size());
         properties.forEach((property, labels) -> {
-            byte[] bits =
-                    Coach.findIndexes(coach.label(), coach.seatLabels(), labels).toByteArray();
+            byte[] bits = SeatSubset.getIndexes(labels).toByteArray();
             DefinitionCodec.writeText(writer, property);
             writer.writeByte(bits.length).writeBytes(bits);
         });
@@ -46,7 +45,7 @@ final class CoachLayoutCodec {
             String property = DefinitionCodec.readText(reader);
             BitSet indexes = BitSet.valueOf(reader.readBytes(reader.readUnsignedByte()));
             Limits.checkRange("seats with a property", indexes.length(), 1, labels.size());
-            properties.put(property, indexes.stream().mapToObj(labels::get).toList());
+            properties.put(property, new SeatSubset(labels, indexes));
         }
         List<List<String>> compartments = new ArrayList<>();
         for (int count = Varints.readInRange(reader, "compartment count", 0, labels.size()); count > 0; count--) {

@@ -5,10 +5,12 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Operation;
 import io.cinnabar.protocol.Varints;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -559,7 +561,7 @@ public sealed interface Command<T> extends Operation<Result<T>> {
      * Is {@link ImportDeparture} for an existing departure, with the import's assumptions as its conditions. It never
      * drops a blocked seat, or the first or last stop of a departure that has one.
      *
-     * @param requiresEmpty whether the departure must have no live booking and no blocked seat
+     * @param requiresEmpty whether the departure must have no live booking, no blocked seat and no quota
      * @param newStopIndexes for each current stop, its index in {@code definition}, or -1 if it is removed
      */
     record ReplaceDeparture(
@@ -601,7 +603,7 @@ public sealed interface Command<T> extends Operation<Result<T>> {
     /**
      * Is {@link WithdrawDeparture} that also records {@code source}.
      *
-     * @param requiresEmpty whether the departure must have no live booking and no blocked seat
+     * @param requiresEmpty whether the departure must have no live booking, no blocked seat and no quota
      */
     record SuspendDeparture(DepartureId departure, String source, DepartureState expectedState, boolean requiresEmpty)
             implements DepartureCommand {
@@ -753,7 +755,7 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         public SetTimeZones {
             Limits.checkRange("station count", zonesByCode.size(), 1, TimeZones.MAX_CHANGE_COUNT);
             zonesByCode.forEach(TimeZones::checkEntry);
-            zonesByCode = Map.copyOf(zonesByCode);
+            zonesByCode = Collections.unmodifiableMap(new TreeMap<>(zonesByCode));
         }
 
         @Override
@@ -930,10 +932,7 @@ public sealed interface Command<T> extends Operation<Result<T>> {
         if (lineNumbers.isEmpty()) {
             throw new IllegalArgumentException("lineNumbers is empty; pass Command.ALL_LINES to select all lines");
         }
-        for (int lineNumber : lineNumbers) {
-            Limits.checkRange("lineNumber", lineNumber, 0, Limits.MAX_LINES_PER_BOOKING - 1);
-        }
-        return Set.copyOf(lineNumbers);
+        return LineNumbers.copyToSet(lineNumbers);
     }
 
     private static List<LineRequest> copyLines(List<LineRequest> lines) {

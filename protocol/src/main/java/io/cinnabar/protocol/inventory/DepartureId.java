@@ -8,7 +8,7 @@ import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 
 /** A train number on a service date. Not a record, because it caches its segment key. */
-public final class DepartureId {
+public final class DepartureId implements Comparable<DepartureId> {
     private static final long MIN_EPOCH_DAY = LocalDate.of(1, 1, 1).toEpochDay();
     private static final long MAX_EPOCH_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
 
@@ -55,6 +55,13 @@ public final class DepartureId {
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof DepartureId id && train.equals(id.train) && serviceDate.equals(id.serviceDate);
+    }
+
+    /** Orders by service date and train, which also keeps a hash table of colliding ids logarithmic. */
+    @Override
+    public int compareTo(DepartureId other) {
+        int order = getServiceDate().compareTo(other.getServiceDate());
+        return order != 0 ? order : getTrain().compareTo(other.getTrain());
     }
 
     @Override

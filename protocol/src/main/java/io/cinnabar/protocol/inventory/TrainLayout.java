@@ -107,32 +107,37 @@ public final class TrainLayout {
         if (criteria.gender() != null) {
             eligible.and(compartmentSeats);
         }
-        for (int number = incompatible.nextSetBit(0); number >= 0; number = incompatible.nextSetBit(number + 1)) {
+        for (int number = incompatible.nextSetBit(0); number >= 0; ) {
             int firstNumber = findCompartment(number);
+            int end = firstNumber >= 0 ? getCompartmentEnd(firstNumber) : number + 1;
             if (firstNumber >= 0) {
-                eligible.clear(firstNumber, getCompartmentEnd(firstNumber));
+                eligible.clear(firstNumber, end);
             }
+            number = incompatible.nextSetBit(end);
         }
         return eligible;
     }
 
     /** Returns the numbers of the best available seats in ascending order, or none. {@code freeSeats} are of one class. */
     public int[] chooseSeats(BitSet freeSeats, BitSet incompatible, int seatCount, SeatCriteria criteria) {
-        List<BitSet> preferred =
-                criteria.preferred().stream().map(this::getSeats).toList();
+        SeatScores scores = new SeatScores(criteria.preferred().stream()
+                .map(this::getSeats)
+                .filter(seats -> !seats.isEmpty())
+                .toList());
         if (criteria.wholeCompartment()) {
-            return chooseCompartment(freeSeats, seatCount, criteria.required(), preferred);
+            return chooseCompartment(freeSeats, seatCount, criteria.required(), scores);
         }
         BitSet eligible = selectEligibleSeats(freeSeats, incompatible, criteria);
-        SeatSelection selection = new SeatSelection(eligible, seatCount, preferred);
+        SeatSelection selection = new SeatSelection(eligible, seatCount, scores);
         for (int number = eligible.nextSetBit(0); number >= 0 && !selection.isOptimal(); ) {
             int firstNumber = findCompartment(number);
+            int end = firstNumber >= 0 ? getCompartmentEnd(firstNumber) : findOpenRunEnd(eligible, number);
             if (firstNumber >= 0) {
-                selection.considerRange(firstNumber, getCompartmentEnd(firstNumber));
-            } else if (isOpenRun(number, number + seatCount)) {
-                selection.considerRange(number, number + seatCount);
+                selection.considerRange(firstNumber, end);
+            } else {
+                selection.considerRun(number, end);
             }
-            number = eligible.nextSetBit(firstNumber >= 0 ? getCompartmentEnd(firstNumber) : number + 1);
+            number = eligible.nextSetBit(end);
         }
         int endNumber = coachStarts.length() - 1;
         if (selection.isEmpty()) {
@@ -146,27 +151,27 @@ public final class TrainLayout {
         return selection.getSeats();
     }
 
-    /** Returns whether the seats from {@code start} are in one coach, and outside its compartments. */
-    private boolean isOpenRun(int start, int end) {
-        int nextCompartment = compartmentSeats.nextSetBit(start);
-        return end <= coachStarts.nextSetBit(start + 1) && (nextCompartment < 0 || end <= nextCompartment);
+    /** Returns the end of the adjacent eligible seats from {@code start} that are in its coach, and outside compartments. */
+    private int findOpenRunEnd(BitSet eligible, int start) {
+        int end = start + 1;
+        while (eligible.get(end) && !coachStarts.get(end) && !compartmentSeats.get(end)) {
+            end++;
+        }
+        return end;
     }
 
-    private int[] chooseCompartment(BitSet freeSeats, int seatCount, List<String> required, List<BitSet> preferred) {
+    private int[] chooseCompartment(BitSet freeSeats, int seatCount, List<String> required, SeatScores scores) {
         BitSet eligible = (BitSet) freeSeats.clone();
         eligible.andNot(listRestrictedSeats(required));
+        List<BitSet> requiredSeats = required.stream().map(this::getSeats).toList();
         int[] best = {};
         int bestScore = 0;
         for (int start : compartmentStarts.stream().toArray()) {
             int end = getCompartmentEnd(start);
             if (end - start >= seatCount
-                    && eligible.nextClearBit(start) >= end
-                    && required.stream()
-                            .noneMatch(property ->
-                                    getSeats(property).get(start, end).isEmpty())) {
-                int score = preferred.stream()
-                        .mapToInt(seats -> seats.get(start, end).cardinality())
-                        .sum();
+                    && countSeats(eligible, start, end) == end - start
+                    && hasSeatOfEach(requiredSeats, start, end)) {
+                int score = scores.sumScores(start, end);
                 if (best.length == 0
                         || end - start < best.length
                         || (end - start == best.length && score > bestScore)) {
@@ -176,6 +181,23 @@ public final class TrainLayout {
             }
         }
         return best;
+    }
+
+    private static boolean hasSeatOfEach(List<BitSet> seatSets, int start, int end) {
+        for (BitSet seats : seatSets) {
+            if (countSeats(seats, start, end) == 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static int countSeats(BitSet seats, int start, int end) {
+        int count = 0;
+        for (int number = start; number < end; number++) {
+            count += seats.get(number) ? 1 : 0;
+        }
+        return count;
     }
 
     private BitSet getSeats(String property) {
@@ -188,7 +210,7 @@ public final class TrainLayout {
         coachStarts.set(firstNumber + labels.size());
         if (coach.seatProperties() != null) {
             coach.seatProperties()
-                    .forEach((property, selected) -> Coach.findIndexes(coach.label(), labels, selected).stream()
+                    .forEach((property, selected) -> SeatSubset.getIndexes(selected).stream()
                             .forEach(index -> seatsByProperty
                                     .computeIfAbsent(property, unused -> new BitSet())
                                     .set(firstNumber + index)));
