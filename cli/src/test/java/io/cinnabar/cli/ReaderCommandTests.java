@@ -2,6 +2,7 @@ package io.cinnabar.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.cinnabar.cli.server.StartCommand;
 import io.cinnabar.client.CinnabarClient;
@@ -101,6 +102,25 @@ class ReaderCommandTests {
 
         assertThat(incomplete.err()).contains("reader-1 at " + addresses.get(3) + " still accepts it");
         Invocation.run("token", "revoke", directory.toString(), "read").assertExitCode(0);
+    }
+
+    @Test
+    void statusSucceedsWhileOnlyAReaderHasADigest() throws IOException {
+        addReader(3);
+        runOnCluster("checkpoint").assertExitCode(0);
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> !new ReaderAdministrator(client)
+                        .getStatuses()
+                        .getFirst()
+                        .status()
+                        .digests()
+                        .isEmpty());
+        servers.subList(0, 3).forEach(AbstractServer::close);
+        for (int replicaId = 1; replicaId <= 3; replicaId++) {
+            servers.set(replicaId - 1, parseStart("replica-" + replicaId).startServer());
+        }
+
+        assertThat(runOnCluster("status", "--wait").assertExitCode(0).out()).contains("reader-1");
     }
 
     @Test

@@ -166,7 +166,7 @@ public final class CinnabarClient implements AutoCloseable {
 
     private static void requireReplicaId(int replicaId) {
         if (!ReaderIds.isReader(replicaId)) {
-            ClientSettings.requireInRange("replicaId", replicaId, Membership.MAX_ENDPOINT_COUNT);
+            ClientSettings.requireInRange("replicaId", replicaId, ReaderIds.MAX_VOTER_ID);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.cinnabar.cluster;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.wire.ReaderIds;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.stream.IntStream;
 /** An immutable set of replica ids, in ascending order, and its majority arithmetic. */
 public final class ReplicaSet {
     /** Replica ids run from 1 to this, so an array by id needs {@link #ID_LIMIT} elements. */
-    public static final int MAX_ID = 254;
+    public static final int MAX_ID = ReaderIds.MAX_VOTER_ID;
 
     public static final int ID_LIMIT = MAX_ID + 1;
     public static final ReplicaSet EMPTY = new ReplicaSet(new int[0]);

@@ -69,9 +69,8 @@ public record ClusterMigration(boolean acceptsDataLoss, long nowMillis, int maxT
                 .max(Comparator.comparingLong(
                         directory -> directory.checkpoint().index()));
         if (source.isPresent()) {
-            // That checkpoint is committed, so this is a state transfer, which needs no majority and keeps the logs.
-            targets.forEach(MigratedDirectory::beginConversion);
-            copyCheckpoint(source.get(), targets);
+            // That checkpoint is committed, so this is a state transfer, which needs no majority.
+            transferCheckpoint(source.get(), targets);
             return;
         }
         requireMajority(directories);
@@ -88,10 +87,7 @@ public record ClusterMigration(boolean acceptsDataLoss, long nowMillis, int maxT
             throw new StorageException(
                     "the directories are from different interrupted migrations: repeat the last one");
         } else {
-            targets.forEach(MigratedDirectory::beginConversion);
-            copyCheckpoint(interrupted.getFirst(), targets);
-            targets.forEach(
-                    target -> target.resetLogIfObsolete(interrupted.getFirst().checkpoint()));
+            transferCheckpoint(interrupted.getFirst(), targets);
         }
     }
 
@@ -118,6 +114,13 @@ public record ClusterMigration(boolean acceptsDataLoss, long nowMillis, int maxT
                         loss == null ? target -> target.resetLogIfObsolete(point) : target -> target.resetLog(point));
             }
         }
+    }
+
+    /** Drops the entries of release 0.1 after the checkpoint: no replica could execute them if they were committed. */
+    private static void transferCheckpoint(MigratedDirectory source, List<MigratedDirectory> targets) {
+        targets.forEach(MigratedDirectory::beginConversion);
+        copyCheckpoint(source, targets);
+        targets.forEach(target -> target.resetLogIfObsolete(source.checkpoint()));
     }
 
     private static void copyCheckpoint(MigratedDirectory source, List<MigratedDirectory> targets) {

@@ -87,6 +87,19 @@ class ClusterMigrationTests {
         assertConverted(FormatVersion.CURRENT, 1, 2, 3);
     }
 
+    @Test
+    void omittedDirectoryDropsItsUncommittedEntries() {
+        appendEntries(2, List.of(createNextSweep(FormatVersion.V2)));
+        convertDirectories(MIGRATION, 1, 3);
+
+        convertDirectories(MIGRATION, 1, 2, 3);
+
+        assertConverted(FormatVersion.CURRENT, 1, 2, 3);
+        try (ReplicaStorage storage = openStorage(2)) {
+            assertThat(storage.restartState().tail()).isEmpty();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {FormatVersion.V1, FormatVersion.V2, FormatVersion.V3, FormatVersion.V6})
     void startAndForceChangeNothingAndNameTheCommand(int version) {
@@ -164,10 +177,7 @@ class ClusterMigrationTests {
 
     @Test
     void halfConvertedDirectoriesGetTheBytesOfThatReleaseAndKeepItsEntries() {
-        byte[] payload = SweepEntry.encode(0);
-        Bytes.putInt(payload, 0, (FormatVersion.V6 - 1) << Short.SIZE);
-        LogEntry last = entries.getLast();
-        LogEntry sweep = new LogEntry(last.index() + 1, last.term() + 1, last.logTime(), EntryType.SWEEP, payload);
+        LogEntry sweep = createNextSweep(FormatVersion.V6);
         appendEntries(2, List.of(sweep));
         IntStream.rangeClosed(1, 3).forEach(replicaId -> setVersion(replicaId, FormatVersion.V6));
 
@@ -218,6 +228,13 @@ class ClusterMigrationTests {
         convertDirectories(MIGRATION, 1, 2);
 
         assertConverted(FormatVersion.CURRENT, 1, 2);
+    }
+
+    private LogEntry createNextSweep(int formatVersion) {
+        byte[] payload = SweepEntry.encode(0);
+        Bytes.putInt(payload, 0, (formatVersion - 1) << Short.SIZE);
+        LogEntry last = entries.getLast();
+        return new LogEntry(last.index() + 1, last.term() + 1, last.logTime(), EntryType.SWEEP, payload);
     }
 
     private int convertDirectories(ClusterMigration migration, int... replicaIds) {

@@ -915,7 +915,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        replica_id: {type: integer, minimum: 0, maximum: 7, description: 'Default: the most up-to-date follower.'}
+        replica_id: {type: integer, minimum: 0, maximum: 254, description: 'Default: the most up-to-date follower.'}
     Definition:
       description: The `train` and `date` are required unless the path has them.
       type: object

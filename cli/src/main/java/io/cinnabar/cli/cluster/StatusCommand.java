@@ -167,7 +167,7 @@ public final class StatusCommand extends AdminCommand {
         ReplicaHealth health = status.health();
         StateDigest digest = status.role() == ReplicaStatus.Role.READER
                 ? status.digests().stream()
-                        .filter(own -> own.index() == digests.getIndex())
+                        .filter(own -> !digests.digestsByReplicaId().isEmpty() && own.index() == digests.getIndex())
                         .findAny()
                         .orElse(null)
                 : digests.digestsByReplicaId().get(status.replicaId());

@@ -313,9 +313,13 @@ public final class ClusterAdministrator {
         return findLeader(members).filter(leader -> isMajority(members, status -> status.term() == leader.term()));
     }
 
-    private static boolean isMajority(List<MemberStatus> members, Predicate<ReplicaStatus> condition) {
-        return MembershipStatus.findNewest(streamAnswers(members).toList(), members.size())
-                .isQuorum(replicaId -> hasStatus(members, replicaId, condition));
+    /** Returns whether the {@code members} that meet {@code condition} are a quorum. Learners do not count. */
+    public static boolean isMajority(List<MemberStatus> members, Predicate<ReplicaStatus> condition) {
+        return findNewestMembership(members).isQuorum(replicaId -> hasStatus(members, replicaId, condition));
+    }
+
+    public static MembershipStatus findNewestMembership(List<MemberStatus> members) {
+        return MembershipStatus.findNewest(streamAnswers(members).toList(), members.size());
     }
 
     private static MembershipStatus getMembership(ReplicaStatus status, List<MemberStatus> members) {

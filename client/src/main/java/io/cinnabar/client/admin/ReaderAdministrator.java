@@ -62,7 +62,7 @@ public final class ReaderAdministrator {
     }
 
     /**
-     * Returns once a majority of {@code voters} has stored the removal. The others learn of it from them.
+     * Returns once a quorum of {@code voters}, without the learners among them, has stored the removal. The others learn of it from them.
      *
      * @throws IllegalStateException if too few voters confirm it; the call may be repeated
      */
@@ -76,7 +76,8 @@ public final class ReaderAdministrator {
                 .filter(reply -> reply.status() == null)
                 .map(MemberStatus::replicaId)
                 .toList();
-        if (2 * silentIds.size() >= voters.size()) {
+        if (!ClusterAdministrator.isMajority(
+                replies.stream().map(CompletableFuture::join).toList(), status -> true)) {
             throw new IllegalStateException(
                     "replicaIds=%s did not confirm the removal of %s, and the others are no majority: repeat the command. Errors: %s"
                             .formatted(

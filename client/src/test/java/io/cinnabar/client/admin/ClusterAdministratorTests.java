@@ -1,11 +1,13 @@
 package io.cinnabar.client.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
 import io.cinnabar.protocol.VersionRange;
+import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.RecoveryStatus;
 import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.ReplicaStatus;
@@ -55,6 +57,19 @@ class ClusterAdministratorTests {
                     .cause()
                     .hasMessageContaining("TIMEOUT");
             assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(waitTimeout);
+        }
+    }
+
+    @Test
+    void everyVoterIdCanBeAdministered() throws Exception {
+        try (ServerSocket silentReplica = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                CinnabarClient client = CinnabarClient.connect(ClientSettings.builder()
+                        .addresses(List.of("127.0.0.1:" + silentReplica.getLocalPort()))
+                        .build())) {
+            assertThatCode(() -> client.administer(254, AdminRequest.GET_STATUS))
+                    .doesNotThrowAnyException();
+            assertThatThrownBy(() -> client.administer(255, AdminRequest.GET_STATUS))
+                    .hasMessageContaining("outside 1..254");
         }
     }
 

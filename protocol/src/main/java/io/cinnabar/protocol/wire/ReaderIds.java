@@ -15,6 +15,8 @@ public final class ReaderIds {
     /** Stands for any reader in a field of one byte, which an appended field then completes. */
     public static final int SHORT_ID = 255;
 
+    public static final int MAX_VOTER_ID = SHORT_ID - 1;
+
     private static final int BASE_ID = 10_000;
     private static final Pattern NAME = Pattern.compile("reader-([1-9]\\d{0,3})");
 
