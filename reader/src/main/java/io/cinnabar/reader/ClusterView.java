@@ -1,9 +1,10 @@
 package io.cinnabar.reader;
 
-import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.reader.ReaderMessage.Heartbeat;
-import io.cinnabar.replica.state.DigestMonitor;
+import io.cinnabar.replica.state.DigestReport;
+import io.cinnabar.replica.state.DigestVotes;
 import io.cinnabar.replica.status.ReaderRoster;
 import io.cinnabar.replica.status.ReaderState;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** What a reader knows of the cluster from the voters' heartbeats, and whom it therefore asks. Confined to the core thread. */
 final class ClusterView {
@@ -81,14 +81,12 @@ final class ClusterView {
         return heartbeatsByVoterId.isEmpty() ? 0 : leaderId;
     }
 
-    /** Describes a digest on which a majority of the voters differs from {@code localDigests}, or returns null. */
-    @Nullable
-    String findDivergence(List<StateDigest> localDigests, int voterCount) {
-        Map<Integer, List<StateDigest>> digestsByVoterId = new TreeMap<>();
-        heartbeatsByVoterId.forEach((voterId, received) ->
-                digestsByVoterId.put(voterId, received.heartbeat().digests()));
-        return DigestMonitor.findDivergence(
-                localDigests, digestsByVoterId, voterIds -> 2 * voterIds.size() > voterCount);
+    /** A voter's heartbeat has digests only if its state is independent. */
+    DigestVotes collectDigestVotes(ReplicaSet voterIds) {
+        Map<Integer, DigestReport> reportsByVoterId = new TreeMap<>();
+        heartbeatsByVoterId.forEach((voterId, received) -> reportsByVoterId.put(
+                voterId, new DigestReport(voterId, received.heartbeat().digests())));
+        return new DigestVotes(voterIds, voterIds::hasMajority, reportsByVoterId);
     }
 
     /**

@@ -2,6 +2,7 @@ package io.cinnabar.reader;
 
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.SoftwareVersion;
@@ -182,6 +183,8 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
             replica.log.startWriting();
             if (storage.isCheckpointLost(replica.log.getGapIndex())) {
                 replica.recovery.startRepair();
+            } else {
+                replica.state.repairIfMarkedDiverged();
             }
         });
         return replica;
@@ -356,7 +359,9 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
 
     /** Only the first two conditions are needed for a right answer. The others send clients elsewhere before they wait. */
     private @Nullable Refusal findRefusal(long nowNanos) {
-        if (recovery.getReadiness() == Readiness.RECOVERING || applier.hasLargeBacklog()) {
+        if (recovery.getReadiness() == Readiness.RECOVERING
+                || applier.hasLargeBacklog()
+                || state.getDigestMonitor().isContradicted()) {
             return Refusal.RECOVERING;
         }
         if (nowNanos - heartbeatNanos >= MAX_HEARTBEAT_INTERVAL_NANOS) {
@@ -437,6 +442,7 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
                 };
         List<String> warnings = Stream.of(
                         upstream.findWarning(),
+                        state.getDigestMonitor().describeContradiction(),
                         recovery.describeSlowLink(),
                         storage.log().isOutOfSpace() ? "Its log waits for disk space." : null,
                         maintenance.getMemoryMonitor().isLocallyFull()
@@ -486,11 +492,9 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
             }
             sources.assignSlots(view, recovery.getReadiness() != Readiness.COMPLETE, recovery::onPeerDisconnected);
             supplier.getPublisher().denySubscribers(view.getTable()::isRemoved);
-            String divergence = view.findDivergence(
-                    state.getDigestMonitor().getLocalDigests(), getVoters().size());
-            if (divergence != null) {
-                state.reportDivergence(divergence);
-            }
+            state.getDigestMonitor()
+                    .setVotes(view.collectDigestVotes(
+                            ReplicaSet.copyOf(getVoters().keySet())));
         }
 
         @Override

@@ -366,6 +366,7 @@ public final class Recovery {
         StateView state = context.host().getStateView();
         return state.origin() == StateView.Origin.CHECKPOINT
                 && !state.hasLargeBacklog()
+                && !context.host().isStateContradicted()
                 && !context.host().getLogView().hasGap()
                 && (rejoin == null || !rejoin.isStateOutdated());
     }

@@ -5,6 +5,7 @@ import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.event.EventStore;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.recovery.message.Message.LeaseOffer;
 
 /**
  * What {@link Recovery} reads from its replica, and how it reaches the peers. Changes to the replica are returned as
@@ -42,6 +43,19 @@ public interface RecoveryHost {
 
     default EventStore getEventStore() {
         return EventStore.NONE;
+    }
+
+    /** See {@link LeaseOffer#originId}. */
+    default int getOriginId() {
+        return LeaseOffer.NO_ORIGIN;
+    }
+
+    /** Durably records that the transfer to be stored at {@code index} has only one origin. Thread-safe; blocks. */
+    default void markCopy(long index, int originId) {}
+
+    /** Returns whether independent replicas agree that the present state is wrong. */
+    default boolean isStateContradicted() {
+        return false;
     }
 
     /** Returns the history of the present state. */

@@ -3,6 +3,7 @@ package io.cinnabar.replica;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.Topology;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.details.FileDetailsStore;
 import io.cinnabar.engine.details.GarbageBudget;
 import io.cinnabar.engine.event.EventStore;
@@ -29,6 +30,7 @@ import io.cinnabar.recovery.RecoveryHost;
 import io.cinnabar.recovery.RecoverySettings;
 import io.cinnabar.recovery.StateHistory;
 import io.cinnabar.recovery.StateView;
+import io.cinnabar.recovery.message.Message.LeaseOffer;
 import io.cinnabar.replica.state.StateApplier;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.EntryType;
@@ -198,6 +200,23 @@ final class RecoveryDriver {
         @Override
         public EventStore getEventStore() {
             return applier.getState().getEventStore();
+        }
+
+        @Override
+        public int getOriginId() {
+            return getFormatVersion() >= FormatVersion.V8
+                    ? applier.getState().getDigestMonitor().getOriginId()
+                    : LeaseOffer.NO_ORIGIN;
+        }
+
+        @Override
+        public void markCopy(long index, int originId) {
+            applier.getState().getDigestMonitor().markCopy(index, originId);
+        }
+
+        @Override
+        public boolean isStateContradicted() {
+            return applier.getState().getDigestMonitor().isContradicted();
         }
 
         @Override

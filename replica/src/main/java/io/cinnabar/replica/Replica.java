@@ -189,6 +189,8 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
 
             if (replica.raft.isAwaitingRepair() || storage.isCheckpointLost(replica.raft.getGapIndex())) {
                 replica.recovery.startRepair();
+            } else {
+                replica.state.repairIfMarkedDiverged();
             }
         });
         return replica;
@@ -347,13 +349,13 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
 
     private void registerComponents() {
         PeerMessageRouter router = registry.getPeerRouter();
+        state.getDigestMonitor().register(router);
         sites.register(router);
         raftEffects.register(registry);
         diskAdmission.register(registry);
         registry.addEntryListener(maintenance::onDispatched);
         recoveryDriver.register(registry);
         proposals.register(router);
-        state.getDigestMonitor().register(router);
         maintenance.getMemoryMonitor().register(router);
         peerCommits.register(router);
         router.addConnectionListener(peerId -> {
@@ -370,6 +372,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         registry.addStatusWarning(() -> state.needsDetailsRepair()
                 ? "Some details are damaged or unreadable, and no peer has supplied them yet."
                 : null);
+        registry.addStatusWarning(state.getDigestMonitor()::describeContradiction);
         registry.addStatusWarning(health::findClockWarning);
         registry.addStatusWarning(raft::describeMembershipWait);
     }
@@ -429,6 +432,9 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         maintenance.tick(nowNanos, logTime, applier, recovery);
         if (isLeader && recovery.isLogOverLimit()) {
             leadership.transferLeadership(Raft.NO_REPLICA);
+        }
+        if (isServing() && applier.isCurrent() && state.pollDigestRequest()) {
+            proposals.propose(EntryType.DIGEST, NO_PAYLOAD);
         }
         registry.publishTick(nowNanos);
         health.tick(nowNanos, state.getEngine());
@@ -528,6 +534,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
                 log.isVoting() && raft.isMetadataDurable() && !health.isDiskStalled(),
                 recovery.getReadiness(),
                 applier.hasLargeBacklog(),
+                state.getDigestMonitor().isContradicted(),
                 state.needsDetailsRepair());
     }
 

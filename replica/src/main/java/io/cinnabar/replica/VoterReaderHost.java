@@ -43,7 +43,7 @@ record VoterReaderHost(
 
     @Override
     public List<StateDigest> listDigests() {
-        return state.getDigestMonitor().getLocalDigests();
+        return state.getDigestMonitor().listIndependentDigests();
     }
 
     @Override

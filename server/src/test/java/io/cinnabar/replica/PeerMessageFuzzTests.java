@@ -20,6 +20,7 @@ import io.cinnabar.replica.state.DigestMonitor;
 import io.cinnabar.replica.status.PeerCommitMonitor;
 import io.cinnabar.server.fuzz.Samples;
 import io.cinnabar.storage.EntryType;
+import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.List;
 import java.util.UUID;
@@ -32,9 +33,9 @@ class PeerMessageFuzzTests {
             new DirectoryIdentity(new UUID(1, 2), 1, 3),
             Site.NONE,
             null,
+            new MemoryFileSystem(1),
             null,
-            null,
-            null,
+            new ReplicaExecutors(null, null, null, null, List.of(), null),
             () -> 0,
             () -> 0,
             0,
@@ -49,7 +50,7 @@ class PeerMessageFuzzTests {
     void registerDecoders() {
         new ProposalRouter(ENVIRONMENT, RequestSettings.DEFAULT, null, null, new LatencyMonitor()).register(router);
         new PayloadResolver(1, null, null, null).register(router, null);
-        new DigestMonitor(CurrentMembership.createInitial(1, 3), null, null).register(router);
+        new DigestMonitor(ENVIRONMENT, null).register(router);
         new PeerCommitMonitor(CurrentMembership.createInitial(1, 3), null).register(router);
     }
 

@@ -65,9 +65,20 @@ public sealed interface Message {
      * list of images.
      *
      * @param termEnds the last point of each recent term in the peer's log
+     * @param originId the replica whose execution the state counts as: the peer, unless that holds an unconfirmed copy
      */
-    record LeaseOffer(long sessionId, long term, LogPoint point, long digest, ImageList images, List<LogPoint> termEnds)
-            implements Message {}
+    record LeaseOffer(
+            long sessionId,
+            long term,
+            LogPoint point,
+            long digest,
+            ImageList images,
+            List<LogPoint> termEnds,
+            int originId)
+            implements Message {
+        /** The origin of a reader's offers, and of all before version 8. It is not sent. */
+        public static final int NO_ORIGIN = 0;
+    }
 
     record LeaseDenial(long sessionId) implements Message {}
 }

@@ -1,5 +1,6 @@
 package io.cinnabar.recovery.message;
 
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.Partition;
@@ -85,6 +86,9 @@ public final class MessageCodec {
                 offer.point().encode(writer);
                 offer.images().encode(writer.writeLong(offer.digest()));
                 writer.writeList(offer.termEnds(), LogPoint::encode);
+                if (offer.originId() != LeaseOffer.NO_ORIGIN) {
+                    writer.writeByte(offer.originId());
+                }
             }
             case LeaseDenial denial ->
                 Frame.begin(writer, Frame.Type.LEASE_DENIAL).writeLong(denial.sessionId());
@@ -131,7 +135,8 @@ public final class MessageCodec {
                         LogPoint.decode(reader),
                         reader.readLong(),
                         ImageList.decode(reader),
-                        reader.readList(LogPoint::decode));
+                        reader.readList(LogPoint::decode),
+                        reader.getRemaining() > 0 ? ReplicaSet.readId(reader) : LeaseOffer.NO_ORIGIN);
             case LEASE_DENIAL -> new LeaseDenial(reader.readLong());
         };
         reader.requireEnd();

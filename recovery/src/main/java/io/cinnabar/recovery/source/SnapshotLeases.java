@@ -240,7 +240,8 @@ public final class SnapshotLeases {
                         snapshot.getPoint(),
                         snapshot.getDigest(),
                         includesImageList ? ImageList.describeSnapshot(snapshot) : ImageList.EMPTY,
-                        includesImageList ? context.host().getHistory().listTermEnds() : List.of());
+                        includesImageList ? context.host().getHistory().listTermEnds() : List.of(),
+                        context.host().getOriginId());
                 context.sendMessage(peerId, offer);
                 isOffered = true;
             }

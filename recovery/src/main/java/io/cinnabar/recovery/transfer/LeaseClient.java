@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,11 @@ final class LeaseClient {
         return digests.findAgreedDigest();
     }
 
+    /** See {@link DigestTally#findOnlyOrigin}. */
+    OptionalInt findOnlyOrigin(long digest) {
+        return digests.findOnlyOrigin(digest);
+    }
+
     /**
      * Returns the images that most peers have at the snapshot. If the other reports are late, it returns those of the
      * only peer so far, which can be fetched meanwhile. Returns null before either.
@@ -108,7 +114,7 @@ final class LeaseClient {
         if (digest.isPresent()) {
             return imagesByDigest.get(digest.getAsLong());
         }
-        boolean isAlone = digests.getReportCount() == 1 && isDigestOverdue(PROBE_INTERVAL_NANOS);
+        boolean isAlone = digests.countIndependentReports() == 1 && isDigestOverdue(PROBE_INTERVAL_NANOS);
         return isAlone ? imagesByDigest.values().stream().findFirst().orElse(null) : null;
     }
 
@@ -141,7 +147,7 @@ final class LeaseClient {
             imagesByDigest.put(offer.digest(), offer.images());
             termEndsByPeerId.putIfAbsent(peerId, offer.termEnds());
         }
-        digests.add(peerId, offer.digest());
+        digests.add(peerId, offer.originId(), offer.digest());
         return true;
     }
 

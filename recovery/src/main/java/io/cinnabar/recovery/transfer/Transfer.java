@@ -23,6 +23,7 @@ import io.cinnabar.storage.checkpoint.CheckpointWriter;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -394,7 +395,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         if (minIndex == 0) {
             status = new Committing();
             current.collector().close();
-            startCommit(getPoint(), () -> current.output().commitSnapshot(current.digest()));
+            startCommit(current, getPoint(), () -> current.output().commitSnapshot(current.digest()));
         } else if (newAppliedIndex >= minIndex) {
             status = new Committing();
             current.collector().close();
@@ -415,7 +416,7 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
                 return;
             }
             Checkpoint images = current.writer().acquireImages();
-            startCommit(state.getPoint(), () -> current.output().commitLaterState(images, state));
+            startCommit(current, state.getPoint(), () -> current.output().commitLaterState(images, state));
         });
     }
 
@@ -437,16 +438,17 @@ public final class Transfer implements Fetch.Supplier, SnapshotFetch.Session {
         });
     }
 
-    private void startCommit(LogPoint point, BooleanSupplier committer) {
-        SnapshotFetch.submitTask(
-                context,
-                this,
-                () -> committer.getAsBoolean()
-                        ? () -> {
-                            status = new Committed(point);
-                            report.recordEvent("checkpoint_committed");
-                        }
-                        : () -> endWithFailure("the checkpoint store has moved on", null));
+    private void startCommit(Download current, LogPoint point, BooleanSupplier committer) {
+        OptionalInt originId = leases.findOnlyOrigin(current.digest());
+        SnapshotFetch.submitTask(context, this, () -> {
+            originId.ifPresent(id -> context.host().markCopy(point.index(), id));
+            return committer.getAsBoolean()
+                    ? () -> {
+                        status = new Committed(point);
+                        report.recordEvent("checkpoint_committed");
+                    }
+                    : () -> endWithFailure("the checkpoint store has moved on", null);
+        });
     }
 
     private void endWithFailure(String reason, @Nullable RuntimeException cause) {

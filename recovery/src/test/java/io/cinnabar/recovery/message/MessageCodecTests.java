@@ -31,7 +31,8 @@ class MessageCodecTests {
                 new Message.FetchRefusal(1),
                 new Message.LeaseRenewal(1, BitSet.valueOf(new long[] {5, 0, 0, -1}), true, false),
                 new Message.LeaseRelease(1),
-                new Message.LeaseOffer(1, 2, new LogPoint(3, 4, 5, 6), 7, images, List.of(new LogPoint(1, 2, 3, 4))),
+                new Message.LeaseOffer(1, 2, new LogPoint(3, 4, 5, 6), 7, images, List.of(new LogPoint(1, 2, 3, 4)), 0),
+                new Message.LeaseOffer(1, 2, new LogPoint(3, 4, 5, 6), 7, images, List.of(), 254),
                 new Message.LeaseDenial(1));
     }
 

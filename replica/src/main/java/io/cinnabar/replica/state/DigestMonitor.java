@@ -1,45 +1,136 @@
 package io.cinnabar.replica.state;
 
+import static io.cinnabar.replica.state.CopyMarkers.NO_ORIGIN;
+
 import io.cinnabar.cluster.CurrentMembership;
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
-import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.replica.PeerMessageRouter;
+import io.cinnabar.replica.ReplicaEnvironment;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Exchanges state digests with the peers, and reports when a majority agrees on another one. Core thread only. */
+/**
+ * Compares the state's digests with the voters', and acts on their {@link DigestVotes}. A voter {@linkplain #register
+ * exchanges} them with its peers, and a reader {@linkplain #setVotes is given} them. Core thread only, unless stated.
+ */
 public final class DigestMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DigestMonitor.class);
     private static final int HISTORY_LENGTH = 8;
     private static final long BROADCAST_NANOS = 1_000_000_000;
 
     private final CurrentMembership membership;
     private final PeerTransport transport;
+    private final CopyMarkers copyMarkers;
     private final Consumer<String> divergenceListener;
     private final List<StateDigest> digests = new ArrayList<>();
-    private final Map<Integer, List<StateDigest>> digestsByPeerId = new HashMap<>();
+    private final Map<Integer, DigestReport> reportsByPeerId = new TreeMap<>();
+    private volatile boolean isExchanging;
+    private @Nullable DigestVotes readerVotes;
     private long broadcastNanos;
 
-    public DigestMonitor(CurrentMembership membership, PeerTransport transport, Consumer<String> divergenceListener) {
-        this.membership = membership;
-        this.transport = transport;
+    /** The origin of the state while it is an unconfirmed copy. */
+    private int copiedOriginId = NO_ORIGIN;
+
+    /** Outlasts the history: a checkpoint's digest misses a flipped bit, so a later one that agrees proves nothing. */
+    private @Nullable StateDigest contradictedDigest;
+
+    private boolean isLoadedStateUncompared;
+
+    /** Lists the data directory, with blocking I/O. */
+    public DigestMonitor(ReplicaEnvironment environment, Consumer<String> divergenceListener) {
+        membership = environment.membership();
+        transport = environment.transport();
+        copyMarkers = new CopyMarkers(
+                environment.fileSystem(), environment.executors().background());
         this.divergenceListener = divergenceListener;
     }
 
+    /** A peer that starts gets the digests ahead of the answers that it needs to serve. */
     public void register(PeerMessageRouter router) {
+        isExchanging = true;
         router.registerDecoder(PeerMessageType.DIGESTS, (peerId, body) -> {
-            List<StateDigest> peerDigests = body.readList(StateDigest::decode);
-            return () -> setPeerDigests(peerId, peerDigests);
+            DigestReport report = DigestReport.decode(peerId, body);
+            return () -> {
+                reportsByPeerId.put(peerId, report);
+                compareDigests();
+            };
         });
+        router.addConnectionListener(peerId -> transport.sendControl(peerId, encodeReport()));
+    }
+
+    /** Passes the voters' reports to the monitor of a reader. */
+    public void setVotes(DigestVotes votes) {
+        readerVotes = votes;
+        compareDigests();
+    }
+
+    public List<StateDigest> getLocalDigests() {
+        return List.copyOf(digests);
+    }
+
+    /** Returns the digests for readers, which cannot tell a copy from its source. */
+    public List<StateDigest> listIndependentDigests() {
+        return getOriginId() == membership.getReplicaId() ? getLocalDigests() : List.of();
+    }
+
+    /** Returns the replica whose execution the state counts as, or 0 on a reader. */
+    public int getOriginId() {
+        return isExchanging && copiedOriginId == NO_ORIGIN ? membership.getReplicaId() : copiedOriginId;
+    }
+
+    /** Returns whether the state is probably wrong and must not answer, although too few voters agree for a repair. */
+    public boolean isContradicted() {
+        return contradictedDigest != null;
+    }
+
+    /** Returns a sentence for the status while {@link #isContradicted}, or null. */
+    public @Nullable String describeContradiction() {
+        return contradictedDigest == null
+                ? null
+                : ("It refuses requests, since other replicas agree on another digest at log entry %d. It is repaired"
+                                + " once a majority does: start the replicas that are down.")
+                        .formatted(contradictedDigest.index());
+    }
+
+    /** Returns true once for a loaded checkpoint, if no peer has reported a digest to compare its state with. */
+    boolean pollDigestRequest() {
+        if (!isLoadedStateUncompared || reportsByPeerId.isEmpty()) {
+            return false;
+        }
+        isLoadedStateUncompared = false;
+        return reportsByPeerId.values().stream()
+                .flatMap(report -> report.digests().stream())
+                .noneMatch(other -> digests.stream().anyMatch(local -> local.index() == other.index()));
+    }
+
+    /** Durably records the only execution behind the transfer that is about to be stored. Thread-safe; blocks. */
+    public void markCopy(long index, int originId) {
+        if (isExchanging) {
+            copyMarkers.addMarker(index, originId);
+        }
+    }
+
+    /** Reports that the state continues the stored checkpoint, which this process has loaded. */
+    void onCheckpointLoaded(long index) {
+        copiedOriginId = copyMarkers.selectOrigin(index);
+        isLoadedStateUncompared = index > 0;
+    }
+
+    /** Reports that a transfer has become the stored checkpoint. It has either its own marker or none. */
+    void onTransferStored(long index) {
+        copyMarkers.removeMarkersThrough(index - 1);
+        copiedOriginId = copyMarkers.selectOrigin(index);
     }
 
     void addLocalDigest(StateDigest digest) {
@@ -52,18 +143,11 @@ public final class DigestMonitor {
         compareDigests();
     }
 
-    private void setPeerDigests(int peerId, List<StateDigest> peerDigests) {
-        digestsByPeerId.put(peerId, peerDigests);
-        compareDigests();
-    }
-
     /** Forgets the digests of a state that has been discarded. */
     void clearLocalDigests() {
         digests.clear();
-    }
-
-    public List<StateDigest> getLocalDigests() {
-        return List.copyOf(digests);
+        contradictedDigest = null;
+        isLoadedStateUncompared = false;
     }
 
     void tick(long nowNanos) {
@@ -74,41 +158,74 @@ public final class DigestMonitor {
     }
 
     private void broadcastDigests() {
-        byte[] message = new ByteWriter()
-                .writeEnum(PeerMessageType.DIGESTS)
-                .writeList(digests, StateDigest::encode)
-                .finish();
-        transport.broadcastControl(membership, message);
+        if (isExchanging) {
+            transport.broadcastControl(membership, encodeReport());
+        }
+    }
+
+    private DigestReport createReport() {
+        return new DigestReport(getOriginId(), getLocalDigests());
+    }
+
+    private byte[] encodeReport() {
+        return createReport().encodeMessage(membership.getReplicaId());
+    }
+
+    private DigestVotes collectVotes() {
+        if (readerVotes != null) {
+            return readerVotes;
+        }
+        Map<Integer, DigestReport> reports = new TreeMap<>(reportsByPeerId);
+        if (isExchanging) {
+            reports.put(membership.getReplicaId(), createReport());
+        }
+        Membership current = membership.get();
+        return new DigestVotes(current.getVoters(), current::isQuorum, reports);
     }
 
     private void compareDigests() {
-        String divergence = findDivergence(
-                digests, digestsByPeerId, peerIds -> membership.get().isQuorum(peerIds::contains));
-        if (divergence != null) {
-            divergenceListener.accept(divergence);
+        DigestVotes votes = collectVotes();
+        for (StateDigest local : digests) {
+            Optional<StateDigest> overriding = votes.findOverridingDigest(local);
+            if (overriding.isPresent()) {
+                divergenceListener.accept("digest=%016x at index=%d differs from the majority's digest=%016x"
+                        .formatted(
+                                local.digest(), local.index(), overriding.get().digest()));
+                return;
+            }
+        }
+        updateContradiction(votes);
+        if (copiedOriginId != NO_ORIGIN) {
+            digests.stream()
+                    .filter(local -> votes.isConfirmed(local, copiedOriginId))
+                    .findFirst()
+                    .ifPresent(this::confirmCopy);
         }
     }
 
-    /** Describes a digest that differs from one of {@code localDigests} and whose reporters pass {@code isQuorum}, or returns null. */
-    public static @Nullable String findDivergence(
-            List<StateDigest> localDigests,
-            Map<Integer, List<StateDigest>> digestsByPeerId,
-            Predicate<Set<Integer>> isQuorum) {
-        for (StateDigest local : localDigests) {
-            Map<StateDigest, Set<Integer>> peerIdsByDigest = new HashMap<>();
-            for (Map.Entry<Integer, List<StateDigest>> peer : digestsByPeerId.entrySet()) {
-                for (StateDigest other : peer.getValue()) {
-                    if (other.index() == local.index() && !other.equals(local)) {
-                        Set<Integer> peerIds = peerIdsByDigest.computeIfAbsent(other, _ -> new HashSet<>());
-                        peerIds.add(peer.getKey());
-                        if (isQuorum.test(peerIds)) {
-                            return "digest=%016x at index=%d differs from the majority's digest=%016x"
-                                    .formatted(local.digest(), local.index(), other.digest());
-                        }
-                    }
-                }
-            }
+    private void updateContradiction(DigestVotes votes) {
+        StateDigest contradicted =
+                digests.stream().filter(votes::isContradicted).findFirst().orElse(null);
+        if (contradictedDigest == null && contradicted != null) {
+            LOGGER.error(
+                    "requests are refused: independent replicas agree on another digest than digest={} at index={}",
+                    "%016x".formatted(contradicted.digest()),
+                    contradicted.index());
+            contradictedDigest = contradicted;
+        } else if (contradictedDigest != null && votes.hasIndependentSupport(contradictedDigest)) {
+            contradictedDigest = contradicted;
         }
-        return null;
+    }
+
+    /** The earlier digests are dropped, since their error may have been overwritten. */
+    private void confirmCopy(StateDigest confirmed) {
+        LOGGER.info(
+                "the state that was copied from replicaId={} is confirmed at index={}",
+                copiedOriginId,
+                confirmed.index());
+        copiedOriginId = NO_ORIGIN;
+        copyMarkers.removeMarkersThrough(confirmed.index());
+        digests.removeIf(local -> local.index() < confirmed.index());
+        broadcastDigests();
     }
 }

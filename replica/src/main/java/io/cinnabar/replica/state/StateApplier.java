@@ -125,6 +125,7 @@ public final class StateApplier implements AutoCloseable {
                     listener::onDamage);
             newLoader.start(startEngine(Origin.CHECKPOINT, checkpoint.getPoint(), checkpoint, newLoader::demand));
             loader = newLoader;
+            state.compareLoadedCheckpoint(checkpoint);
         }
     }
 
@@ -140,6 +141,7 @@ public final class StateApplier implements AutoCloseable {
     /** Reports that the snapshot from which the state started is now the stored checkpoint. */
     public void onSnapshotStored() {
         origin = Origin.CHECKPOINT;
+        state.getDigestMonitor().onTransferStored(state.getCheckpointIndex());
     }
 
     /** Stops feeding and storing the state. The loader stays open for the requests that the engine still runs. */

@@ -55,6 +55,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private final Consumer<String> damageListener;
     private final Checkpointer checkpointer;
     private final DigestMonitor digestMonitor;
+    private final boolean wasMarkedDiverged;
     private final ReadFailureMonitor readFailures;
     private final List<Snapshot> digestSnapshots = new ArrayList<>();
     private volatile Engine engine;
@@ -93,7 +94,8 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         this.core = core;
         this.observer = observer;
         this.damageListener = damageListener;
-        digestMonitor = new DigestMonitor(environment.membership(), environment.transport(), this::reportDivergence);
+        digestMonitor = new DigestMonitor(environment, this::reportDivergence);
+        wasMarkedDiverged = store.getPoint().index() > 0 && CheckpointStore.isDiverged(environment.fileSystem());
         checkpointer = new Checkpointer(
                 store,
                 settings.checkpoint()
@@ -111,6 +113,13 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     public void preloadCheckpoint() {
         try (Checkpoint checkpoint = store.acquireReusable()) {
             engine.preload(checkpoint, Math.ceilDiv(settings.checkpoint().loadTaskCount(), 2));
+        }
+    }
+
+    /** Call it at the start, to resume the repair of a state that an earlier process found to have diverged. */
+    public void repairIfMarkedDiverged() {
+        if (wasMarkedDiverged) {
+            damageListener.accept("an earlier process found that the checkpoint has diverged");
         }
     }
 
@@ -198,6 +207,11 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         return digestMonitor;
     }
 
+    /** Is {@link DigestMonitor#pollDigestRequest} once the digests of a replay have ended, so that the new one is not skipped. */
+    public boolean pollDigestRequest() {
+        return digestSnapshots.isEmpty() && digestMonitor.pollDigestRequest();
+    }
+
     public boolean isCollecting() {
         return checkpointer.isCollecting();
     }
@@ -235,6 +249,19 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
                 .orElse(null));
         engine.setEventStore(events);
         return engine.start(point, environment.version().getCurrent(), newDetails, source);
+    }
+
+    /** Compares the checkpoint from which the engine has just started. A repair cannot begin within a step of recovery. */
+    void compareLoadedCheckpoint(Checkpoint checkpoint) {
+        LogPoint point = checkpoint.getPoint();
+        StateDigest digest = new StateDigest(point.index(), point.position(), checkpoint.getDigest());
+        int generation = engineGeneration;
+        digestMonitor.onCheckpointLoaded(point.index());
+        core.execute(() -> {
+            if (generation == engineGeneration && point.index() > 0) {
+                digestMonitor.addLocalDigest(digest);
+            }
+        });
     }
 
     /** Stores the state at the entry that was just dispatched, unless the previous checkpoint is still running. */
@@ -387,7 +414,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     }
 
     /** A forced vote clears the need for a repair, and no checksum would reveal this damage again. */
-    public void reportDivergence(String cause) {
+    private void reportDivergence(String cause) {
         events.discardEvents();
         damageListener.accept(cause);
         environment.executors().background().execute(() -> {

@@ -9,6 +9,7 @@ import io.cinnabar.recovery.Readiness;
  * @param isAtLeaderTail whether its log continues at the leader's newest entries
  * @param isAcknowledging whether it follows a leader, and can sync what that leader sends
  * @param hasLargeBacklog whether its execution is far behind the committed log
+ * @param isContradicted whether independent replicas agree that its state is wrong
  */
 public record ReplicaCondition(
         boolean hasVotingRight,
@@ -16,6 +17,7 @@ public record ReplicaCondition(
         boolean isAcknowledging,
         Readiness readiness,
         boolean hasLargeBacklog,
+        boolean isContradicted,
         boolean hasDamagedDetails) {
     /** Returns whether its acknowledgements count for new commits, which needs no state. */
     public boolean canVote() {
@@ -24,7 +26,7 @@ public record ReplicaCondition(
 
     /** Returns whether its state may answer clients. */
     public boolean canServe() {
-        return hasVotingRight && readiness != Readiness.RECOVERING && !hasLargeBacklog;
+        return hasVotingRight && readiness != Readiness.RECOVERING && !hasLargeBacklog && !isContradicted;
     }
 
     /** Returns whether its disk is a full copy, so that it needs nothing from its peers. */

@@ -173,6 +173,23 @@ class ReaderScenarioTests {
     }
 
     @Test
+    void readerThatRestartsDuringItsRepairDoesNotServeItsDivergedCheckpoint() {
+        SimulatedReader reader = startReaders(1).getFirst();
+        Divergence.inject(scenario.cluster, reader::corruptExecution, scenario.getMachines());
+        scenario.runMillis(100);
+        scenario.network.setBulkBlocked(true);
+        scenario.getLeader().administer(AdminRequest.CHECKPOINT);
+        scenario.waitUntil(() -> reader.getDisk().exists("checkpoint.diverged"));
+        reader.kill();
+        scenario.network.setBulkBlocked(false);
+
+        reader.start();
+        scenario.waitUntil(reader::isServing);
+
+        assertThat(reader.getStatus().repairCount()).isOne();
+    }
+
+    @Test
     void removalOutlastsRestartsOfAllVoters() {
         SimulatedReader reader = startReaders(1).getFirst();
         reader.kill();

@@ -86,7 +86,7 @@ class RepairScenarioTests {
             scenario.storeCheckpoint();
 
             scenario.checkProgress();
-            // Without the record, the next digest detects the divergence again.
+            // Without the record, the start finds the marker or the wrong digest, and begins the repair again.
             assertThat(victim.getChecker().getStartedRepairCount()).isEqualTo(isRecorded ? 1 : 2);
         }
     }

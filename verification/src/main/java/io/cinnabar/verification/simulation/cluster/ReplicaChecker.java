@@ -198,6 +198,11 @@ public final class ReplicaChecker implements ReplicaObserver {
         wasDuplicated = true;
     }
 
+    /** Permits wrong digests, and the repair that follows them, on a replica that will copy a diverged peer. */
+    public void expectCopyOfDivergedState() {
+        onStateCorrupted();
+    }
+
     void onStateCorrupted() {
         context.counters().increment(Counter.DIVERGENCES);
         wasCorrupted = true;
