@@ -43,6 +43,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: 'The archive on {{ $labels.instance }} cannot restore the last minute.'}
 
+      - alert: CinnabarArchiveUnmonitored
+        # Without the metric, the rule above is silent. Delete this rule if you keep no archive.
+        expr: absent(cinnabar_archive_time_seconds)
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: 'No collector reads the archive.prom of an archive.'}
+
       - alert: CinnabarStateRepaired
         # A start that finds damage counts it before the first scrape.
         expr: |

@@ -1,15 +1,20 @@
 package io.cinnabar.backup;
 
 import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.FileHandle;
+import io.cinnabar.storage.file.FileSystem;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,14 +24,19 @@ record ArchiveDirectory(Path path) {
 
     private static final Pattern BASE_NAME = Pattern.compile("base-(\\d{1,18})-(\\d{1,18})\\.backup");
     private static final String CLUSTER_NAME = "cluster-id";
+    private static final String DOWNLOAD_NAME = "download.backup";
     private static final String STATUS_NAME = "archive.prom";
     private static final Pattern STATUS_INDEX = Pattern.compile("(?m)^cinnabar_archive_index (\\d{1,18})$");
+
+    FileSystem openFiles() {
+        return new DiskFileSystem(path);
+    }
 
     /** Makes an empty directory the archive of {@code clusterId}, and refuses any other's. */
     void requireCluster(UUID clusterId) throws IOException {
         Path file = path.resolve(CLUSTER_NAME);
         if (Files.notExists(file)) {
-            new DiskFileSystem(path).replaceFile(CLUSTER_NAME, (clusterId + "\n").getBytes(StandardCharsets.UTF_8));
+            openFiles().replaceFile(CLUSTER_NAME, (clusterId + "\n").getBytes(StandardCharsets.UTF_8));
         }
         String storedId = readClusterId();
         if (!storedId.equals(clusterId.toString())) {
@@ -51,12 +61,12 @@ record ArchiveDirectory(Path path) {
                 // A running archiver has deleted it.
             }
         }
-        for (ArchiveLog.Segment segment : ArchiveLog.listSegments(path)) {
+        for (ArchiveSegment segment : ArchiveSegment.listSegments(openFiles())) {
             try {
-                ArchiveLog.Label label = ArchiveLog.readLabel(segment);
+                ArchiveSegment.Label label = segment.readLabel(path);
                 if (label != null) {
-                    Path writtenFile = path.resolve(ArchiveLog.formatName(label.number(), label.firstIndex()));
-                    requireOwnFile(segment.file(), clusterId, label.clusterId(), writtenFile);
+                    Path writtenFile = path.resolve(label.segment().getName());
+                    requireOwnFile(path.resolve(segment.getName()), clusterId, label.clusterId(), writtenFile);
                 }
             } catch (NoSuchFileException _) {
                 // As above.
@@ -64,47 +74,67 @@ record ArchiveDirectory(Path path) {
         }
     }
 
+    /** Returns whether any log from {@code index} on was read over TLS. An earlier base may precede {@code enable-tls}. */
+    boolean hasUsedTls(long index) throws IOException {
+        for (ArchiveSegment segment : listSegmentsFrom(index)) {
+            ArchiveSegment.Label label = segment.readLabel(path);
+            if (label != null && label.usesTls()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the bases, oldest first. */
     List<Base> listBases() {
-        return new DiskFileSystem(path)
-                .listFiles().stream()
-                        .map(BASE_NAME::matcher)
-                        .filter(Matcher::matches)
-                        .map(name -> new Base(
-                                path.resolve(name.group()),
-                                Long.parseLong(name.group(1)),
-                                Long.parseLong(name.group(2))))
-                        .sorted(Comparator.comparingLong(Base::index))
-                        .toList();
+        return openFiles().listFiles().stream()
+                .map(BASE_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name -> new Base(
+                        path.resolve(name.group()), Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+                .sorted(Comparator.comparingLong(Base::index))
+                .toList();
     }
 
     Path resolveBase(long index, long logTime) {
         return path.resolve("base-" + index + "-" + logTime + ".backup");
     }
 
-    /** Deletes the bases before {@code minLogTime} but the newest, and the segments that only they need. */
-    void deleteExpiredFiles(long minLogTime) throws IOException {
+    /** Returns the segments that may have the entry at {@code index} or a later one. */
+    List<ArchiveSegment> listSegmentsFrom(long index) {
+        return ArchiveSegment.selectSegments(ArchiveSegment.listSegments(openFiles()), index);
+    }
+
+    /** Deletes what an interrupted download of a base has left, and returns the file for the next. */
+    Path resetDownload() throws IOException {
+        PartialFile.deleteAbandonedFiles(path);
+        Files.deleteIfExists(path.resolve(DOWNLOAD_NAME));
+        return path.resolve(DOWNLOAD_NAME);
+    }
+
+    /** Deletes what precedes the newest intact base before {@code minLogTime}, which a restore to that time needs. */
+    void deleteExpiredFiles(long minLogTime, Predicate<Base> isIntact) throws IOException {
         List<Base> bases = listBases();
         if (bases.isEmpty()) {
             return;
         }
-        Base oldest = bases.stream()
-                .filter(base -> base.logTime() >= minLogTime)
+        Base oldest = bases.subList(1, bases.size()).reversed().stream()
+                .filter(base -> base.logTime() < minLogTime && isIntact.test(base))
                 .findFirst()
-                .orElse(bases.getLast());
+                .orElse(bases.getFirst());
         for (Base base : bases.subList(0, bases.indexOf(oldest))) {
             Files.delete(base.file());
         }
-        List<ArchiveLog.Segment> needed = ArchiveLog.listSegmentsFrom(path, oldest.index());
-        for (ArchiveLog.Segment segment : ArchiveLog.listSegments(path)) {
-            if (!needed.isEmpty() && segment.number() < needed.getFirst().number()) {
-                Files.delete(segment.file());
-            }
+        List<ArchiveSegment> segments = ArchiveSegment.listSegments(openFiles());
+        int neededCount =
+                ArchiveSegment.selectSegments(segments, oldest.index()).size();
+        for (ArchiveSegment segment : segments.subList(0, segments.size() - neededCount)) {
+            Files.delete(path.resolve(segment.getName()));
         }
     }
 
-    /** Writes metrics for a textfile collector. {@code restorableTime} is 0 while no base precedes {@code index}. */
-    void writeStatus(long index, long restorableTime) {
+    /** Writes metrics for a textfile collector, which any user may read. {@code index} is also the log's end marker. */
+    void writeStatus(long index, long restorableTime) throws IOException {
         String metrics = """
                 # HELP cinnabar_archive_index The last log entry that the archive has synced.
                 # TYPE cinnabar_archive_index gauge
@@ -114,14 +144,24 @@ record ArchiveDirectory(Path path) {
                 cinnabar_archive_time_seconds %s
                 """.formatted(
                 Long.toString(index), BigDecimal.valueOf(restorableTime, 3).toPlainString());
-        new DiskFileSystem(path).replaceFile(STATUS_NAME, metrics.getBytes(StandardCharsets.UTF_8));
+        String temporaryName = STATUS_NAME + ".tmp";
+        byte[] content = metrics.getBytes(StandardCharsets.UTF_8);
+        FileSystem files = openFiles();
+        try (FileHandle file = files.create(temporaryName)) {
+            Files.setPosixFilePermissions(path.resolve(temporaryName), PosixFilePermissions.fromString("rw-r--r--"));
+            file.write(0, content, 0, content.length);
+            file.sync();
+        }
+        files.rename(temporaryName, STATUS_NAME);
+        files.syncDirectory();
     }
 
-    /** Returns an index that the log is known to have reached, or 0. */
-    long readSyncedIndex() throws IOException {
+    /** Returns an index that the log is known to have reached, unless the status is missing or damaged. */
+    OptionalLong readSyncedIndex() throws IOException {
         Path file = path.resolve(STATUS_NAME);
-        Matcher index = STATUS_INDEX.matcher(Files.exists(file) ? Files.readString(file) : "");
-        return index.find() ? Long.parseLong(index.group(1)) : 0;
+        Matcher index =
+                STATUS_INDEX.matcher(Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "");
+        return index.find() ? OptionalLong.of(Long.parseLong(index.group(1))) : OptionalLong.empty();
     }
 
     private String readClusterId() throws IOException {

@@ -1,133 +1,61 @@
 package io.cinnabar.backup;
 
-import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.protocol.Bytes;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
-import io.cinnabar.storage.checkpoint.Extent;
-import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
-import io.cinnabar.storage.log.EncodedEntries;
-import java.io.BufferedInputStream;
+import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.StorageException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The segments of committed entries in an archive. A segment is never changed once a later one exists, and starts with the
- * last entry of the one before it unless there is a gap. Confined to one thread.
- *
- * <pre>
- * log-NUMBER-FIRST_INDEX  a label, then pages; each is a record: i32 length, i32 CRC-32C of the body, the body
- * label                   cluster id, i64 number, i64 first index
- * page                    i64 first index, i32 count, the entries
- * </pre>
+ * Appends to the {@link ArchiveSegment}s of an archive. A segment is never changed once a later one exists, and starts
+ * with the last entry of the one before it unless there is a gap. Confined to one thread, except where noted.
  */
 final class ArchiveLog implements AutoCloseable {
-    record Segment(Path file, long number, long firstIndex) {
-        /**
-         * Returns whether {@code entry} of this segment extends a log that ends at {@code index}. Its first entry never
-         * does, since only the entry at {@code index} can show that the histories are the same.
-         */
-        boolean isNextEntry(LogEntry entry, long index) {
-            return entry.index() == index + 1 && entry.index() > firstIndex;
-        }
-    }
-
-    /** What a segment was written as, whatever its name is now. */
-    record Label(UUID clusterId, long number, long firstIndex) {}
-
-    private static final Pattern NAME = Pattern.compile("log-(\\d{10})-(\\d{1,18})");
-    private static final int HEADER_BYTES = 2 * Integer.BYTES;
-    private static final int MAX_RECORD_BYTES = 4 * LogEntry.MAX_PAYLOAD_BYTES;
     private static final long SEGMENT_BYTES = 256 << 20;
 
     /** Retention deletes whole segments. */
     private static final long SEGMENT_MILLIS = TimeUnit.HOURS.toMillis(1);
 
-    private final Path directory;
+    private final FileSystem files;
     private final UUID clusterId;
+    private final boolean usesTls;
+    private final SequencedMap<ArchiveSegment, Long> sizesBySegment = new LinkedHashMap<>();
+
+    /** Of the last segment. */
     private @Nullable FileHandle file;
-    private long fileBytes;
+
     private long fileStartTime;
     private long lastNumber;
-    private @Nullable LogEntry lastEntry;
+    private volatile boolean isSegmentEnded;
+    private volatile @Nullable LogEntry lastEntry;
 
-    /** Finds the last intact entry. A torn record stays, and ends its segment. */
-    ArchiveLog(Path directory, UUID clusterId) throws IOException {
-        this.directory = directory;
+    /** Finds the last entry that is intact on the disk. A torn record stays, and ends its segment. */
+    ArchiveLog(FileSystem files, UUID clusterId, boolean usesTls) throws IOException {
+        this.files = files;
         this.clusterId = clusterId;
-        for (Segment segment : listSegments(directory).reversed()) {
+        this.usesTls = usesTls;
+        List<ArchiveSegment> segments = ArchiveSegment.listSegments(files);
+        segments.forEach(segment -> sizesBySegment.put(segment, segment.readSize(files)));
+        for (ArchiveSegment segment : segments.reversed()) {
             lastNumber = Math.max(lastNumber, segment.number());
             if (lastEntry == null) {
-                readSegment(segment, entry -> lastEntry = entry);
-            }
-        }
-    }
-
-    static String formatName(long number, long firstIndex) {
-        return String.format(Locale.ROOT, "log-%010d-%d", number, firstIndex);
-    }
-
-    /** Returns the segments in the order in which they were written. */
-    static List<Segment> listSegments(Path directory) {
-        return new DiskFileSystem(directory)
-                .listFiles().stream()
-                        .map(NAME::matcher)
-                        .filter(Matcher::matches)
-                        .map(name -> new Segment(
-                                directory.resolve(name.group()),
-                                Long.parseLong(name.group(1)),
-                                Long.parseLong(name.group(2))))
-                        .toList();
-    }
-
-    /** Returns the segments that may have the entry at {@code index} or a later one. */
-    static List<Segment> listSegmentsFrom(Path directory, long index) {
-        List<Segment> segments = listSegments(directory);
-        int firstNeeded = 0;
-        for (int number = 1; number < segments.size(); number++) {
-            firstNeeded = segments.get(number).firstIndex() < index ? number : firstNeeded;
-        }
-        return segments.subList(firstNeeded, segments.size());
-    }
-
-    interface EntryConsumer {
-        void acceptEntry(LogEntry entry) throws IOException;
-    }
-
-    /** Returns null if the label is torn or damaged, and the segment therefore has no entries. */
-    static @Nullable Label readLabel(Segment segment) throws IOException {
-        try (InputStream input = Files.newInputStream(segment.file())) {
-            ByteReader reader = readRecord(input);
-            return reader == null
-                    ? null
-                    : new Label(new UUID(reader.readLong(), reader.readLong()), reader.readLong(), reader.readLong());
-        }
-    }
-
-    /** Passes the entries up to the first record that is torn or damaged. */
-    static void readSegment(Segment segment, EntryConsumer consumer) throws IOException {
-        try (InputStream input = new BufferedInputStream(Files.newInputStream(segment.file()))) {
-            if (readRecord(input) == null) {
-                return;
-            }
-            for (ByteReader reader = readRecord(input); reader != null; reader = readRecord(input)) {
-                EncodedEntries entries = new EncodedEntries(
-                        reader.readLong(), reader.readInt(), reader.readBytes(reader.getRemaining()));
-                for (LogEntry entry : entries.decode()) {
-                    consumer.acceptEntry(entry);
+                // The previous process may have ended between a write and its sync.
+                try (FileHandle unsynced = files.open(segment.getName())) {
+                    unsynced.sync();
                 }
+                segment.readStoredEntries(files, entry -> lastEntry = entry);
             }
         }
     }
@@ -137,77 +65,105 @@ final class ArchiveLog implements AutoCloseable {
         return entry.index() == point.index() && entry.term() == point.term() && entry.logTime() == point.logTime();
     }
 
+    /** Thread-safe. */
     @Nullable
     LogEntry getLastEntry() {
         return lastEntry;
     }
 
-    /** Durably appends consecutive entries, which continue the last entry or follow a gap. */
+    /** Makes the next append begin a segment. Thread-safe. */
+    void endSegment() {
+        isSegmentEnded = true;
+    }
+
+    /**
+     * Durably appends consecutive entries, which continue the last entry or follow a gap, and reads them back.
+     *
+     * @throws StorageException if none is appended; a repetition writes to a new segment
+     */
     void appendEntries(List<LogEntry> entries) {
         LogEntry previous = lastEntry;
         boolean isContinued = previous != null && entries.getFirst().index() == previous.index() + 1;
-        List<LogEntry> written = new ArrayList<>(entries);
         FileHandle target = file;
-        if (target == null
-                || !isContinued
-                || fileBytes >= SEGMENT_BYTES
-                || entries.getFirst().logTime() - fileStartTime >= SEGMENT_MILLIS) {
+        if (target != null
+                && isContinued
+                && !isSegmentEnded
+                && sizesBySegment.lastEntry().getValue() < SEGMENT_BYTES
+                && entries.getFirst().logTime() - fileStartTime < SEGMENT_MILLIS) {
+            try {
+                writeRecords(target, sizesBySegment.lastEntry().getKey(), ArchiveSegment.encodePage(entries));
+            } catch (StorageException e) {
+                close();
+                throw e;
+            }
+        } else {
+            List<LogEntry> written = new ArrayList<>(entries);
             if (isContinued) {
                 written.addFirst(previous);
             }
-            target = createSegment(written.getFirst());
+            createSegment(written);
         }
-        ByteWriter record = new ByteWriter(
-                64 + written.stream().mapToInt(LogEntry::getEncodedLength).sum());
-        record.reserve(HEADER_BYTES);
-        record.writeLong(written.getFirst().index()).writeInt(written.size());
-        written.forEach(entry -> entry.encode(record));
-        writeRecord(target, record);
-        target.sync();
         lastEntry = entries.getLast();
+    }
+
+    /** Returns whether a segment with entries from {@code minIndex} on was deleted or resized since the last call. */
+    boolean detectChange(long minIndex) {
+        Set<String> names = Set.copyOf(files.listFiles());
+        boolean isChanged = false;
+        for (ArchiveSegment segment : ArchiveSegment.selectSegments(List.copyOf(sizesBySegment.keySet()), minIndex)) {
+            Long size = names.contains(segment.getName()) ? segment.readSize(files) : -1;
+            isChanged |= !size.equals(sizesBySegment.put(segment, size));
+        }
+        sizesBySegment.keySet().removeIf(segment -> !names.contains(segment.getName()));
+        if (isChanged) {
+            close();
+        }
+        return isChanged;
     }
 
     @Override
     public void close() {
-        if (file != null) {
-            file.close();
-            file = null;
+        FileHandle closed = file;
+        file = null;
+        if (closed != null) {
+            closed.close();
         }
     }
 
-    private FileHandle createSegment(LogEntry first) {
+    /** Leaves no file after a failure, so that repetitions on a full disk accumulate none. */
+    private void createSegment(List<LogEntry> entries) {
         close();
-        DiskFileSystem files = new DiskFileSystem(directory);
-        FileHandle created = files.create(formatName(++lastNumber, first.index()));
-        file = created;
-        files.syncDirectory();
-        fileBytes = 0;
-        fileStartTime = first.logTime();
-        ByteWriter label = new ByteWriter();
-        label.reserve(HEADER_BYTES);
-        label.writeLong(clusterId.getMostSignificantBits()).writeLong(clusterId.getLeastSignificantBits());
-        writeRecord(created, label.writeLong(lastNumber).writeLong(first.index()));
-        return created;
-    }
-
-    /** {@code record} has room for the header before its body. */
-    private void writeRecord(FileHandle target, ByteWriter record) {
-        int length = record.getLength() - HEADER_BYTES;
-        Bytes.putInt(record.getArray(), 0, length);
-        Bytes.putInt(record.getArray(), Integer.BYTES, Extent.computeChecksum(record.getArray(), HEADER_BYTES, length));
-        target.write(fileBytes, record.getArray(), 0, record.getLength());
-        fileBytes += record.getLength();
-    }
-
-    /** Returns the next record's body, or null if it is absent, torn or damaged. */
-    private static @Nullable ByteReader readRecord(InputStream input) throws IOException {
-        byte[] header = input.readNBytes(HEADER_BYTES);
-        if (header.length < HEADER_BYTES) {
-            return null;
+        isSegmentEnded = false;
+        ArchiveSegment segment =
+                new ArchiveSegment(lastNumber + 1, entries.getFirst().index());
+        try {
+            FileHandle created = files.create(segment.getName());
+            file = created;
+            writeRecords(
+                    created,
+                    segment,
+                    segment.encodeLabel(clusterId, usesTls)
+                            .writeBytes(ArchiveSegment.encodePage(entries).toByteArray()));
+            files.syncDirectory();
+        } catch (StorageException e) {
+            sizesBySegment.remove(segment);
+            close();
+            files.delete(segment.getName());
+            throw e;
         }
-        byte[] body = input.readNBytes(Math.clamp(Bytes.getInt(header, 0), 0, MAX_RECORD_BYTES));
-        return body.length > 0 && Extent.computeChecksum(body, 0, body.length) == Bytes.getInt(header, Integer.BYTES)
-                ? new ByteReader(body)
-                : null;
+        lastNumber++;
+        fileStartTime = entries.getFirst().logTime();
+    }
+
+    private void writeRecords(FileHandle target, ArchiveSegment segment, ByteWriter records) {
+        long position = sizesBySegment.getOrDefault(segment, 0L);
+        target.write(position, records.getArray(), 0, records.getLength());
+        target.sync();
+        byte[] stored = new byte[records.getLength()];
+        target.readFully(position, stored, 0, stored.length);
+        if (!Arrays.equals(stored, 0, stored.length, records.getArray(), 0, stored.length)) {
+            throw new DamagedFileException(target.getPath(), position, "it differs from the bytes that were written");
+        }
+        sizesBySegment.put(segment, position + stored.length);
     }
 }

@@ -1,38 +1,17 @@
 package io.cinnabar.backup;
 
-import io.cinnabar.engine.EngineRules;
-import io.cinnabar.engine.EntryFormats;
-import io.cinnabar.protocol.ByteReader;
-import io.cinnabar.protocol.events.EventBlockReader;
-import io.cinnabar.protocol.inventory.BookingId;
-import io.cinnabar.protocol.inventory.BookingReference;
-import io.cinnabar.protocol.inventory.Command;
-import io.cinnabar.protocol.inventory.InventoryEvent;
-import io.cinnabar.protocol.inventory.Parts;
-import io.cinnabar.storage.LogEntry;
-import io.cinnabar.storage.LogPoint;
-import io.cinnabar.storage.checkpoint.Checkpoint;
-import io.cinnabar.storage.checkpoint.CheckpointStore;
-import io.cinnabar.storage.checkpoint.StoreSettings;
-import io.cinnabar.storage.file.DiskFileSystem;
-import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.DamagedFileException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns an archive into one backup: replays its log on a base up to a time, and applies the erasures that were accepted
- * after that time. It holds the state in memory, and only reads the archive, which may be running.
+ * after that time. It holds one state without its details in memory, and only reads the archive, which may be running.
  */
 public final class ArchiveRestore {
     /**
@@ -53,17 +32,12 @@ public final class ArchiveRestore {
         }
     }
 
-    private static final BackupProgress NO_PROGRESS = (_, _) -> {};
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveRestore.class);
 
     private final ArchiveDirectory archive;
     private final End end;
     private final Path workDirectory;
     private final boolean acceptsGaps;
-    private final Set<BookingId> erasedIds = new HashSet<>();
-    private final List<String> gaps = new ArrayList<>();
-    private @Nullable BackupHeader restored;
-    private long checkedLogTime;
-    private int loadCount;
 
     /** {@code workDirectory} is empty, and is deleted by the caller. */
     public ArchiveRestore(Path archive, End end, Path workDirectory, boolean acceptsGaps) {
@@ -73,160 +47,70 @@ public final class ArchiveRestore {
         this.acceptsGaps = acceptsGaps;
     }
 
-    /** Creates {@code file}. */
+    /** Creates {@code file}, which at no time has erased details. */
     public Outcome writeBackup(Path file) throws IOException {
-        long syncedIndex = archive.readSyncedIndex();
+        OptionalLong syncedIndex = archive.readSyncedIndex();
         List<ArchiveDirectory.Base> bases = archive.listBases();
-        ArchiveDirectory.Base base = bases.reversed().stream()
-                .filter(candidate -> end.includesEntry(candidate.index(), candidate.logTime()))
-                .findFirst()
-                .orElseThrow(() -> new IOException(
-                        bases.isEmpty()
-                                ? "directory=%s has no base backup".formatted(archive.path())
-                                : "the archive's oldest base is at %s, so it restores only later times"
-                                        .formatted(Instant.ofEpochMilli(
-                                                bases.getFirst().logTime()))));
-        archive.requireOwnFiles();
-        while (base != null) {
-            base = replayFrom(base, bases, syncedIndex, file);
+        List<ArchiveDirectory.Base> earlierBases = bases.stream()
+                .filter(base -> end.includesEntry(base.index(), base.logTime()))
+                .toList();
+        if (earlierBases.isEmpty()) {
+            throw new IOException(
+                    bases.isEmpty()
+                            ? "directory=%s has no base backup".formatted(archive.path())
+                            : "the archive's oldest base is at %s, so it restores only later times"
+                                    .formatted(Instant.ofEpochMilli(
+                                            bases.getFirst().logTime())));
         }
-        BackupHeader header = Objects.requireNonNull(restored);
-        return erasedIds.isEmpty() ? new Outcome(header, checkedLogTime, 0, gaps) : eraseDetails(file);
+        archive.requireOwnFiles();
+        try (LoadedBase loaded = new LoadedBase(workDirectory);
+                LaterErasures erasures = new LaterErasures(workDirectory)) {
+            ArchiveDirectory.Base base = loadIntactBase(earlierBases, loaded);
+            ArchiveReplay replay = new ArchiveReplay(archive, bases, end, acceptsGaps, loaded, erasures);
+            long restoredIndex = replay.replayToEnd(syncedIndex);
+            if (!loaded.isAtIndex(restoredIndex)) {
+                loaded.loadBase(base);
+                replayUntil(restoredIndex, loaded.getSource());
+            }
+            int erasedCount = erasures.applyErasures(loaded.getSource());
+            return new Outcome(
+                    loaded.writeBackup(file, archive.hasUsedTls(base.index())),
+                    replay.getLastLogTime(),
+                    erasedCount,
+                    replay.listGaps());
+        }
     }
 
-    /** Returns the base after a gap, from which the search for erasures continues, or null at the end. */
-    private ArchiveDirectory.@Nullable Base replayFrom(
-            ArchiveDirectory.Base base, List<ArchiveDirectory.Base> bases, long syncedIndex, Path file)
+    /** Loads the newest of {@code bases} that is not damaged. */
+    private static ArchiveDirectory.Base loadIntactBase(List<ArchiveDirectory.Base> bases, LoadedBase loaded)
             throws IOException {
-        try (LoadedBackup loaded = loadBackup(base.file())) {
-            BackupSource source = loaded.source;
-            AtomicLong lastIndex = new AtomicLong(syncedIndex);
-            for (ArchiveLog.Segment segment : ArchiveLog.listSegmentsFrom(archive.path(), base.index())) {
-                ArchiveLog.readSegment(segment, entry -> {
-                    lastIndex.accumulateAndGet(entry.index(), Math::max);
-                    replayEntry(segment, entry, loaded, file);
+        for (ArchiveDirectory.Base base : bases.subList(1, bases.size()).reversed()) {
+            try {
+                loaded.loadBase(base);
+                return base;
+            } catch (DamagedFileException e) {
+                LOGGER.warn("the restore starts from an earlier base: {}", e.getMessage());
+            }
+        }
+        loaded.loadBase(bases.getFirst());
+        return bases.getFirst();
+    }
+
+    /** Repeats the first part of the {@link ArchiveReplay}, whose search for erasures has changed the state. */
+    private void replayUntil(long lastIndex, BackupSource source) throws IOException {
+        for (ArchiveSegment segment : archive.listSegmentsFrom(source.getPoint().index())) {
+            if (source.getPoint().index() < lastIndex) {
+                segment.readEntries(archive.path(), entry -> {
+                    if (entry.index() <= lastIndex
+                            && segment.isNextEntry(entry, source.getPoint().index())) {
+                        source.replayEntry(entry, /* isCommitted= */ true);
+                    }
                 });
             }
-            LogPoint reached = source.getPoint();
-            checkedLogTime = reached.logTime();
-            ArchiveDirectory.Base next = bases.stream()
-                    .filter(candidate -> candidate.index() > reached.index())
-                    .findFirst()
-                    .orElse(null);
-            if (next != null || lastIndex.get() > reached.index()) {
-                recordGap(reached);
-            }
-            if (restored == null) {
-                if (!end.equals(End.NONE)) {
-                    throw new IOException("the archive's log reaches only %s, which is before the requested time"
-                            .formatted(Instant.ofEpochMilli(reached.logTime())));
-                }
-                restored = loaded.writeBackup(file);
-            }
-            return next;
         }
-    }
-
-    private void recordGap(LogPoint reached) throws IOException {
-        String gap = "the archive's log has a gap or is damaged after index=%d, at %s"
-                .formatted(reached.index(), Instant.ofEpochMilli(reached.logTime()));
-        if (!acceptsGaps) {
+        if (source.getPoint().index() != lastIndex) {
             throw new IOException(
-                    gap + "; a restore would lack its changes, and could revive details that were erased in"
-                            + " it. --accept-gap restores a time before it nevertheless");
-        }
-        gaps.add(gap);
-    }
-
-    private void replayEntry(ArchiveLog.Segment segment, LogEntry entry, LoadedBackup loaded, Path file)
-            throws IOException {
-        BackupSource source = loaded.source;
-        LogPoint point = source.getPoint();
-        if (entry.index() == point.index() && !ArchiveLog.isSameEntry(entry, point)) {
-            throw new IOException("the archive has two histories at index=" + entry.index());
-        }
-        if (!segment.isNextEntry(entry, point.index())) {
-            return;
-        }
-        if (restored == null && !end.includesEntry(entry.index(), entry.logTime())) {
-            restored = loaded.writeBackup(file);
-        }
-        if (restored == null) {
-            source.replayEntry(entry, /* isCommitted= */ true);
-            return;
-        }
-        if (EntryFormats.getVersion(entry) != EntryFormats.NO_VERSION
-                && !EngineRules.forVersion(EntryFormats.getVersion(entry)).recordsEvents()) {
-            throw new IOException("the entry at index=%d precedes the finalized upgrade, so its erasures are unknown"
-                    .formatted(entry.index()));
-        }
-        for (EventBlockReader reader = source.replayWithEvents(entry).openReader(); reader.advance(); ) {
-            if (reader.getKey() == InventoryEvent.ERASURE_KEY) {
-                ByteReader id = reader.openContent();
-                erasedIds.add(new BookingId(id.readLong(), id.readLong()));
-            }
-        }
-    }
-
-    private Outcome eraseDetails(Path file) throws IOException {
-        try (LoadedBackup loaded = loadBackup(file)) {
-            Collection<BookingReference> references = listErasedBookings(loaded.source);
-            references.forEach(reference ->
-                    loaded.source.executeCommand(new Command.EraseDetails(reference, Command.ANY_VERSION)));
-            if (!listErasedBookings(loaded.source).isEmpty()) {
-                throw new IOException("the restored state has refused an erasure");
-            }
-            Files.delete(file);
-            return new Outcome(loaded.writeBackup(file), checkedLogTime, references.size(), gaps);
-        }
-    }
-
-    /** Returns the bookings that have details and an erased id. */
-    private Collection<BookingReference> listErasedBookings(BackupSource source) {
-        Set<BookingReference> references = new LinkedHashSet<>();
-        source.forEachShare(share -> {
-            if (share.getDetailsLength() > 0 && erasedIds.contains(share.getId())) {
-                references.add(new BookingReference(
-                        share.getId(),
-                        share.listReferenceKeys().stream()
-                                .map(key -> new BookingReference.Key(key.segmentKey(), Parts.ALL_COACHES))
-                                .toList()));
-            }
-        });
-        return references;
-    }
-
-    private LoadedBackup loadBackup(Path file) throws IOException {
-        FileSystem files = new DiskFileSystem(workDirectory.resolve("state-" + ++loadCount));
-        return new LoadedBackup(BackupReader.restore(file, files, NO_PROGRESS), files);
-    }
-
-    /** A backup as a checkpoint in a directory of its own, whose files are deleted at the end. */
-    private static final class LoadedBackup implements AutoCloseable {
-        final BackupSource source;
-        private final BackupHeader header;
-        private final FileSystem files;
-        private final CheckpointStore store;
-        private final Checkpoint checkpoint;
-
-        LoadedBackup(BackupHeader header, FileSystem files) {
-            this.header = header;
-            this.files = files;
-            store = CheckpointStore.open(files, StoreSettings.DEFAULT, Runnable::run);
-            checkpoint = store.acquire();
-            source = new BackupSource(store, checkpoint);
-        }
-
-        BackupHeader writeBackup(Path file) throws IOException {
-            return BackupWriter.write(source, header.clusterId(), header.isUnauthenticated(), file, NO_PROGRESS);
-        }
-
-        @Override
-        public void close() {
-            source.close();
-            checkpoint.close();
-            store.close();
-            files.listFiles().forEach(files::delete);
+                    "the archive's log before index=%d was deleted during the restore".formatted(lastIndex));
         }
     }
 }

@@ -7,6 +7,7 @@ import io.cinnabar.protocol.admin.ArchiveRead;
 import io.cinnabar.replica.ReplicaRegistry;
 import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.replica.storage.ReplicaStorage;
+import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.log.EncodedEntries;
@@ -32,7 +33,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class ArchiveSource implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveSource.class);
-    private static final int LOG_PAGE_BYTES = 2 << 20;
+
+    /** A page begins with the archive's last entry, so it must hold any two. */
+    private static final int LOG_PAGE_BYTES = 2 * (LogEntry.HEADER_BYTES + LogEntry.MAX_PAYLOAD_BYTES);
+
     private static final int MAX_QUEUED_COUNT = 16;
 
     private final ReplicaStorage storage;
@@ -84,7 +88,7 @@ public final class ArchiveSource implements AutoCloseable {
         ByteWriter result = new ByteWriter().writeEnum(ResultCode.EXECUTED);
         try {
             switch (read.kind()) {
-                case LOG -> readLog(read.index(), result);
+                case LOG -> readLog(storage.log(), read.index(), result);
                 case BACKUP_START -> startBackup(read.sessionId(), result);
                 case BACKUP_PART ->
                     BackupStream.takePart(read.sessionId() == backupSessionId ? backup : null, read.index(), result);
@@ -99,8 +103,7 @@ public final class ArchiveSource implements AutoCloseable {
                         target.writeInt(result.getLength()).writeBytes(result.getArray(), 0, result.getLength()));
     }
 
-    private void readLog(long fromIndex, ByteWriter result) {
-        Log log = storage.log();
+    static void readLog(Log log, long fromIndex, ByteWriter result) {
         long lastIndex = log.getLastReadableIndex();
         EncodedEntries entries = fromIndex < 1 || fromIndex > lastIndex
                 ? new EncodedEntries(fromIndex, 0, new byte[0])

@@ -5,6 +5,7 @@ import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.SweepEntry;
 import io.cinnabar.engine.SynchronousEngine;
 import io.cinnabar.engine.details.MemoryDetailsStore;
+import io.cinnabar.engine.details.RecordStore;
 import io.cinnabar.engine.event.EventRecorder;
 import io.cinnabar.engine.image.ImageVersion;
 import io.cinnabar.engine.partition.Partition;
@@ -33,12 +34,16 @@ import org.slf4j.LoggerFactory;
 
 /** The state to back up: a checkpoint and the log entries replayed on it. Only a replay holds the state in memory. */
 final class BackupSource implements AutoCloseable {
+    interface CommandConsumer {
+        void acceptCommand(byte[] array, int offset, EventBlock events);
+    }
+
     private static final Logger LOGGER = LoggerFactory.getLogger(BackupSource.class);
     private static final int READ_BYTES = 4 << 20;
 
     private final Checkpoint checkpoint;
     private final StoredState stored;
-    private final MemoryDetailsStore replayedDetails = new MemoryDetailsStore();
+    private final RecordStore replayedDetails;
     private final ByteWriter buffer = new ByteWriter();
     private @Nullable SynchronousEngine engine;
     private LogPoint point;
@@ -51,6 +56,12 @@ final class BackupSource implements AutoCloseable {
 
     /** @param committedLogTime the entries of {@code stored} after this time are not known to be committed */
     BackupSource(StoredState stored, long committedLogTime) {
+        this(stored, committedLogTime, new MemoryDetailsStore());
+    }
+
+    /** @param replayedDetails receives the details of the replayed entries */
+    BackupSource(StoredState stored, long committedLogTime, RecordStore replayedDetails) {
+        this.replayedDetails = replayedDetails;
         this.stored = stored;
         checkpoint = stored.getCheckpoint();
         point = checkpoint.getPoint();
@@ -158,13 +169,22 @@ final class BackupSource implements AutoCloseable {
         point = new LogPoint(point.index(), point.term(), point.logTime(), target.getPosition());
     }
 
+    /** Reclaims what has ended by the time of the last entry, such as retired departures. */
+    void sweepAll() {
+        prepareEngine(stateFormatVersion).sweepAll(point.logTime());
+    }
+
     void replayEntry(LogEntry entry, boolean isCommitted) {
+        replayEntry(entry, isCommitted, (_, _, _) -> {});
+    }
+
+    private void replayEntry(LogEntry entry, boolean isCommitted, SynchronousEngine.ResultConsumer consumer) {
         completeLogTime = isCommitted ? entry.logTime() : completeLogTime;
         byte[] payload = entry.payload();
         long position = point.position();
         if (entry.type() == EntryType.COMMANDS) {
             SynchronousEngine target = prepareEngine(CommandBatch.getFormatVersion(payload));
-            target.executeBatch(payload, entry.logTime(), (_, _, _) -> {});
+            target.executeBatch(payload, entry.logTime(), consumer);
             position = target.getPosition();
         } else if (entry.type() == EntryType.SWEEP) {
             prepareEngine(SweepEntry.getFormatVersion(payload))
@@ -173,13 +193,18 @@ final class BackupSource implements AutoCloseable {
         point = new LogPoint(entry.index(), entry.term(), entry.logTime(), position);
     }
 
-    /** Replays a committed entry, and returns its events. Their cursors are meaningless. */
-    EventBlock replayWithEvents(LogEntry entry) {
-        EventRecorder recorder = new EventRecorder();
+    /** Replays a committed entry, and passes each command's envelope and events. Their cursors are meaningless. */
+    void replayWithEvents(LogEntry entry, EventRecorder.Filter filter, CommandConsumer consumer) {
+        EventRecorder recorder = new EventRecorder(filter);
         recorder.beginEntry(entry.logTime());
         loadEngine().setEventRecorder(recorder);
-        replayEntry(entry, /* isCommitted= */ true);
-        return recorder.takeBlock();
+        replayEntry(
+                entry,
+                /* isCommitted= */ true,
+                (array, offset, _) -> {
+                    consumer.acceptCommand(array, offset, recorder.takeBlock());
+                    recorder.beginEntry(entry.logTime());
+                });
     }
 
     /** Passes each departure's share of each booking, in a draft that is valid during the call. */

@@ -7,7 +7,6 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.admin.ArchiveRead;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
-import io.cinnabar.storage.file.DiskFileSystem;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -54,8 +53,7 @@ final class BaseFetcher {
         }
         StateDigest digest = new StateDigest(start.readLong(), start.readLong(), start.readLong());
         waitForAgreement(digest);
-        Path download = directory.path().resolve("download.backup");
-        Files.deleteIfExists(download);
+        Path download = directory.resetDownload();
         BackupHeader header = BackupWriter.writeFile(download, output -> copyParts(replicaId, sessionId, output));
         if (header.digest() != digest.digest()) {
             Files.delete(download);
@@ -65,7 +63,7 @@ final class BaseFetcher {
         Files.move(
                 download,
                 directory.resolveBase(header.point().index(), header.point().logTime()));
-        new DiskFileSystem(directory.path()).syncDirectory();
+        directory.openFiles().syncDirectory();
         return header;
     }
 
@@ -87,12 +85,8 @@ final class BaseFetcher {
 
     private void waitForAgreement(StateDigest digest) throws IOException, InterruptedException {
         for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < AGREEMENT_TIMEOUT_NANOS; ) {
-            List<MemberStatus> members = administrator.getStatuses();
-            long agreeingCount = members.stream()
-                    .map(MemberStatus::status)
-                    .filter(status -> status != null && status.digests().contains(digest))
-                    .count();
-            if (2 * agreeingCount > members.size()) {
+            if (ClusterAdministrator.isMajority(
+                    administrator.getStatuses(), status -> status.digests().contains(digest))) {
                 return;
             }
             Thread.sleep(10 * POLL_MILLIS);

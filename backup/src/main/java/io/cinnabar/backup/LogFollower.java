@@ -2,6 +2,8 @@ package io.cinnabar.backup;
 
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.CinnabarException;
+import io.cinnabar.client.admin.ClusterAdministrator;
+import io.cinnabar.client.admin.MemberStatus;
 import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.admin.ArchiveRead;
@@ -9,6 +11,7 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.log.EncodedEntries;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies the committed log into an archive, from whichever replica has the next entries. Confined to one thread. */
+/** Reads the committed log after the end of an archive, from whichever replica has the next entries. Confined to one thread. */
 final class LogFollower {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogFollower.class);
     private static final long POLL_MILLIS = 50;
@@ -28,9 +31,6 @@ final class LogFollower {
 
     /** Sweeps extend even an idle log several times a second, so a replica without a new entry may be cut off. */
     private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
-    /** A replica that has the missing entries may only be restarting. */
-    private static final long GAP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private record Page(long firstIndex, long lastIndex, List<LogEntry> entries) {}
 
@@ -43,10 +43,11 @@ final class LogFollower {
     // Since the last progress: the replicas whose logs start after the archive's end, or contradict it.
     private final Set<Integer> discardingIds = new HashSet<>();
     private final Set<Integer> contradictingIds = new HashSet<>();
+    private final GapTimer gapTimer = new GapTimer();
 
     private int replicaId;
-    private long progressNanos = System.nanoTime();
-    private long switchNanos = progressNanos;
+    private boolean isBehind;
+    private long switchNanos = System.nanoTime();
 
     LogFollower(CinnabarClient client, ArchiveLog log, ReplicaSet replicaIds) {
         this.client = client;
@@ -55,17 +56,19 @@ final class LogFollower {
         replicaId = replicaIds.getId(0);
     }
 
-    /** Appends the next entries, or waits briefly if there are none. Returns them. */
-    List<LogEntry> copyNextEntries() throws IOException, InterruptedException {
+    /** Returns the next entries, or none. It first waits briefly, unless the last call has left some unread. */
+    List<LogEntry> readNextEntries() throws IOException, InterruptedException {
+        if (!isBehind) {
+            Thread.sleep(POLL_MILLIS);
+        }
         LogEntry last = log.getLastEntry();
         Page page = readPage(last == null ? 0 : last.index());
         List<LogEntry> entries = page == null ? List.of() : selectEntries(page, last);
         long nowNanos = System.nanoTime();
         if (!entries.isEmpty()) {
-            log.appendEntries(entries);
             discardingIds.clear();
             contradictingIds.clear();
-            progressNanos = nowNanos;
+            gapTimer.reset();
             switchNanos = nowNanos;
         } else if (page == null || nowNanos - switchNanos > MAX_IDLE_NANOS || discardingIds.contains(replicaId)) {
             // The client answers from memory once it has connected.
@@ -73,9 +76,7 @@ final class LogFollower {
             replicaId = replicaIds.getId(replicaIds.getRank(replicaId + 1) % replicaIds.size());
             switchNanos = nowNanos;
         }
-        if (page == null || entries.isEmpty() || entries.getLast().index() >= page.lastIndex()) {
-            Thread.sleep(POLL_MILLIS);
-        }
+        isBehind = page != null && !entries.isEmpty() && entries.getLast().index() < page.lastIndex();
         return entries;
     }
 
@@ -87,7 +88,7 @@ final class LogFollower {
                 return page.entries().subList(1, page.entries().size());
             }
             contradictingIds.add(replicaId);
-            if (replicaIds.hasMajority(contradictingIds::contains)) {
+            if (isQuorum(contradictingIds)) {
                 throw new IOException(
                         "the cluster's entry at index=%d is not the archive's, as after a forced vote; use a new directory"
                                 .formatted(last.index()));
@@ -99,9 +100,9 @@ final class LogFollower {
                 return List.of();
             }
             discardingIds.add(replicaId);
+            gapTimer.recordAnswer(System.nanoTime());
             if (!discardingIds.containsAll(replicaIds.toList())
-                    && (!replicaIds.hasMajority(discardingIds::contains)
-                            || System.nanoTime() - progressNanos < GAP_TIMEOUT_NANOS)) {
+                    && (!gapTimer.hasExpired() || !isQuorum(discardingIds))) {
                 return List.of();
             }
         }
@@ -113,6 +114,13 @@ final class LogFollower {
                     page.lastIndex());
         }
         return newest == null ? List.of() : newest.entries();
+    }
+
+    private boolean isQuorum(Set<Integer> ids) {
+        List<MemberStatus> members =
+                new ClusterAdministrator(client, Duration.ofMillis(READ_TIMEOUT_MILLIS)).getStatuses();
+        return members.stream().anyMatch(member -> member.status() != null)
+                && ClusterAdministrator.findNewestMembership(members).isQuorum(ids::contains);
     }
 
     private @Nullable Page readPage(long fromIndex) throws InterruptedException {

@@ -200,6 +200,13 @@ class ArchiveTests {
     }
 
     @Test
+    void eachBaseBeginsASegment() throws IOException {
+        // The first segment ended before the only base, and so was deleted.
+        assertThat(listFiles(archive, "log-.*").getFirst().getFileName().toString())
+                .startsWith("log-0000000002-");
+    }
+
+    @Test
     void theStatusHasTheMetricOfTheAlert() {
         assertThat(Path.of("../deploy/alerts.yaml")).content().contains("cinnabar_archive_time_seconds");
         assertThat(archive.resolve("archive.prom")).content().containsPattern("\\ncinnabar_archive_time_seconds [1-9]");
@@ -270,7 +277,7 @@ class ArchiveTests {
     }
 
     /** Runs an archiver during {@code action}, and until it can restore the time after that. */
-    private static void runArchiver(ClientSettings settings, Path target, Runnable action) throws Exception {
+    static void runArchiver(ClientSettings settings, Path target, Runnable action) throws Exception {
         Archiver archiver =
                 new Archiver(settings, target, new Archiver.Settings(Duration.ofDays(7), Duration.ofDays(1)));
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {

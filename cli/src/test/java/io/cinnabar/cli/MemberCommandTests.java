@@ -130,6 +130,22 @@ class MemberCommandTests {
     }
 
     @Test
+    void learnersCountInNoMajorityOfAnArchiveOrOfAReadersRemoval() throws Exception {
+        runMember("add", "--reader", formatAddress(7)).assertExitCode(0);
+        runMember("add", formatAddress(4), formatAddress(5)).assertExitCode(0);
+        startReplicas(4);
+        Polling.waitUntil(
+                "the learner is a member",
+                () -> runOnCluster("status").out().contains(addresses.get(3).toString()));
+        serversById.remove(4).close();
+        serversById.remove(3).close();
+
+        ArchiveTests.runArchiver(
+                ClientSettings.load(directory.resolve("client.properties")), directory.resolve("archive"), () -> {});
+        runMember("remove", "reader-1").assertExitCode(0);
+    }
+
+    @Test
     void revocationDuringAChangeWaitsOnlyForTheUnstartedReplica() throws IOException {
         runMember("add", formatAddress(4), formatAddress(5)).assertExitCode(0);
         startReplicas(4);

@@ -32,7 +32,7 @@ public final class ArchiveCommand extends ClientCommand {
             paramLabel = "DURATION",
             converter = DurationConverter.class,
             defaultValue = "7d",
-            description = "Older files are deleted.")
+            description = "How far back a restore reaches. The files that it does not need for that are deleted.")
     Duration retention;
 
     @Option(

@@ -1,78 +1,101 @@
 package io.cinnabar.cli.server;
 
-import io.cinnabar.client.CinnabarClient;
-import io.cinnabar.client.ClientSettings;
-import io.cinnabar.client.admin.ClusterAdministrator;
-import io.cinnabar.client.admin.MemberStatus;
-import io.cinnabar.cluster.ReplicaSet;
+import io.cinnabar.client.SettingsFiles;
+import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.config.ClusterSuccession;
+import io.cinnabar.server.config.ReaderDirectories;
 import io.cinnabar.server.security.CredentialIssuer;
+import io.cinnabar.server.security.ReplicaProbe;
+import io.cinnabar.transport.security.Credential;
+import io.cinnabar.transport.security.SecurityFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The directory of a cluster whose CA and tokens a restored one keeps, so that HTTP clients accept both. */
 record FormerCluster(Path directory) {
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Pattern AUTHORITY_SUBJECT = Pattern.compile("O=([0-9a-f-]{36})");
 
-    /** Refuses the directory unless it has the CA of {@code clusterId}. */
+    /** Refuses the directory unless it has a CA, and is that of {@code clusterId} or of a descendant. */
     void requireCredentials(UUID clusterId) throws IOException {
-        CredentialIssuer former = CredentialIssuer.open(directory);
-        if (!former.hasAuthority() || !former.getConfiguration().clusterId().equals(clusterId)) {
+        if (!CredentialIssuer.open(directory).hasAuthority()
+                || !listClusterIds().contains(clusterId)) {
             throw new IllegalArgumentException(
-                    "directory=%s does not have the CA of clusterId=%s".formatted(directory, clusterId));
+                    "directory=%s does not have the CA of clusterId=%s, or of a cluster that was restored from it"
+                            .formatted(directory, clusterId));
         }
     }
 
-    /** Refuses a cluster of which a majority answers, or has data in the directory. Other disks are out of reach. */
+    /** Returns the cluster's id and those of its ancestors. Release 0.3 recorded none, but the CA names the first. */
+    List<UUID> listClusterIds() throws IOException {
+        List<UUID> clusterIds = new ArrayList<>(ClusterSuccession.readAncestors(directory));
+        clusterIds.add(ClusterFile.read(directory).clusterId());
+        Path file = directory.resolve(SecurityFiles.CA_CERTIFICATE);
+        try {
+            Matcher subject = AUTHORITY_SUBJECT.matcher(Credential.parseCertificate(SettingsFiles.readText(file))
+                    .getSubjectX500Principal()
+                    .getName());
+            if (subject.find()) {
+                clusterIds.add(UUID.fromString(subject.group(1)));
+            }
+        } catch (GeneralSecurityException invalid) {
+            throw new IOException("cannot load file=%s: %s".formatted(file, invalid.getMessage()), invalid);
+        }
+        return clusterIds;
+    }
+
+    /**
+     * Refuses a cluster of which any replica or reader answers, or has data in the directory. The directory does not
+     * show which of them are a quorum. Other disks are out of reach.
+     */
     void requireErasedDisks() throws IOException {
-        ReplicaSet replicaIds =
-                CredentialIssuer.open(directory).getConfiguration().getReplicaIds();
-        List<Integer> answeringIds = listAnsweringIds();
-        ReplicaSet remainingIds = ReplicaSet.EMPTY;
-        for (int replicaId : replicaIds.toArray()) {
-            if (answeringIds.contains(replicaId) || hasData(replicaId)) {
-                remainingIds = remainingIds.union(ReplicaSet.of(replicaId));
+        Set<ReplicaAddress> addresses =
+                new LinkedHashSet<>(ClusterFile.read(directory).addresses());
+        addresses.addAll(ReaderDirectories.listReaders(directory).values());
+        List<Path> dataDirectories = new ArrayList<>();
+        try (Stream<Path> paths = Files.list(directory)) {
+            for (Path path : paths.sorted().toList()) {
+                Path dataDirectory = resolveDataDirectory(path);
+                if (hasFiles(dataDirectory)) {
+                    dataDirectories.add(dataDirectory);
+                }
             }
         }
-        if (replicaIds.hasMajority(remainingIds::contains)) {
+        List<ReplicaAddress> answeringAddresses = new ReplicaProbe(directory).listAnsweringAddresses(addresses);
+        if (!answeringAddresses.isEmpty() || !dataDirectories.isEmpty()) {
             throw new IllegalStateException(
-                    "the former replicaIds=%s still answer, or have data in directory=%s, and could sell the same seats: stop them and erase their data"
-                            .formatted(remainingIds, directory));
+                    "former replicas still answer at addresses=%s, or have data in directories=%s, and could sell the same seats: stop them and erase their data"
+                            .formatted(answeringAddresses, dataDirectories));
         }
     }
 
-    private boolean hasData(int replicaId) throws IOException {
-        Path dataDirectory =
-                ClusterFormatter.resolveReplicaDirectory(directory, replicaId).resolve(ClusterFormatter.DATA_DIRECTORY);
+    private static Path resolveDataDirectory(Path replicaDirectory) throws IOException {
+        Path file = replicaDirectory.resolve(ClusterFormatter.CONFIGURATION_FILE);
+        return replicaDirectory.resolve(
+                Files.isRegularFile(file)
+                        ? SettingsFiles.readProperties(file)
+                                .getProperty("data-directory", ClusterFormatter.DATA_DIRECTORY)
+                        : ClusterFormatter.DATA_DIRECTORY);
+    }
+
+    private static boolean hasFiles(Path dataDirectory) throws IOException {
         if (!Files.isDirectory(dataDirectory)) {
             return false;
         }
         try (Stream<Path> files = Files.list(dataDirectory)) {
-            return files.anyMatch(Files::isRegularFile);
-        }
-    }
-
-    private List<Integer> listAnsweringIds() throws IOException {
-        Path clientFile = directory.resolve(CredentialIssuer.CLIENT_PROPERTIES);
-        if (Files.notExists(clientFile)) {
-            return List.of();
-        }
-        try (CinnabarClient client = CinnabarClient.connect(ClientSettings.load(clientFile).toBuilder()
-                .requestTimeout(PROBE_TIMEOUT)
-                .build())) {
-            return new ClusterAdministrator(client, PROBE_TIMEOUT)
-                    .getStatuses().stream()
-                            .filter(member -> member.status() != null)
-                            .map(MemberStatus::replicaId)
-                            .toList();
-        } catch (CompletionException _) {
-            return List.of(); // No replica of that cluster id answers.
+            return files.anyMatch(
+                    file -> Files.isRegularFile(file) && !file.endsWith(ClusterFormatter.CONFIGURATION_FILE));
         }
     }
 }

@@ -7,6 +7,8 @@ import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.feed.ChangeFeed;
 import io.cinnabar.migration.ConvertingBackupReader;
 import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.config.ClusterLock;
+import io.cinnabar.server.config.ClusterSuccession;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.transport.security.PrivateFiles;
@@ -15,9 +17,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -57,7 +63,7 @@ public final class RestoreCommand extends FormatCommand {
 
     @Option(
             names = "--old-disks-erased",
-            description = "Confirms that a majority of the former replicas can never start again. HTTP clients could"
+            description = "Confirms that no former replica can ever start again. HTTP clients could"
                     + " not tell them from the new ones, and both would sell the same seats.")
     boolean areOldDisksErased;
 
@@ -69,6 +75,7 @@ public final class RestoreCommand extends FormatCommand {
     @Mixin
     RetriesOption retries;
 
+    private final List<UUID> ancestorIds = new ArrayList<>();
     private @Nullable Path file;
     private boolean dropsTokens;
 
@@ -123,13 +130,13 @@ public final class RestoreCommand extends FormatCommand {
         BackupSummary backup = BackupSummary.verifyFile(source);
         ConvertingBackupReader.requireEndedRetries(source, retries.getNowMillis());
         backup.print(spec.commandLine().getOut());
+        ancestorIds.add(backup.clusterId());
         if (formerDirectory != null) {
             FormerCluster former = new FormerCluster(formerDirectory);
-            former.requireCredentials(backup.clusterId());
-            former.requireErasedDisks();
-            isTlsForced = true;
-            spec.commandLine().getOut().println("The CA and tokens stay. Java clients need the new cluster-id.");
-        } else if (!backup.unauthenticated() && !allowsUnauthenticated) {
+            ClusterLock.runLocked(formerDirectory, () -> restoreWithCredentials(former, backup.clusterId()));
+            return ExitCode.OK;
+        }
+        if (!backup.unauthenticated() && !allowsUnauthenticated) {
             isTlsForced = true;
             spec.commandLine().getOut().println("The new cluster uses TLS and new tokens.");
         }
@@ -140,6 +147,15 @@ public final class RestoreCommand extends FormatCommand {
                     .println("Over HTTP, a key that is not a random UUID still needs its application's former token.");
         }
         return super.call();
+    }
+
+    private void restoreWithCredentials(FormerCluster former, UUID backupClusterId) throws IOException {
+        former.requireCredentials(backupClusterId);
+        former.requireErasedDisks();
+        ancestorIds.addAll(former.listClusterIds());
+        isTlsForced = true;
+        spec.commandLine().getOut().println("The CA and tokens stay. Java clients need the new cluster-id.");
+        super.call();
     }
 
     @Override
@@ -157,6 +173,13 @@ public final class RestoreCommand extends FormatCommand {
         try (ByteProgressBar progress = new ByteProgressBar("Replica " + replicaId)) {
             BackupHeader header = ConvertingBackupReader.restore(Objects.requireNonNull(file), dataDirectory, progress);
             ChangeFeed.format(dataDirectory, header.point());
+        }
+        // No replica can start before this, and a restore that fails earlier leaves the former directory usable.
+        if (replicaId == addresses.size()) {
+            ClusterSuccession.writeAncestors(directory, ancestorIds);
+            if (formerDirectory != null) {
+                ClusterSuccession.writeSuccessor(formerDirectory, directory);
+            }
         }
     }
 }

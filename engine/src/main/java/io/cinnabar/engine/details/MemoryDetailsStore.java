@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Keeps details on the Java heap, for hosts without a data directory. It drops only those released for certain. */
-public final class MemoryDetailsStore implements DetailsStore {
+public final class MemoryDetailsStore implements RecordStore {
     private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(null);
 
     private record Release(long id, long position) {}
@@ -42,7 +42,7 @@ public final class MemoryDetailsStore implements DetailsStore {
         return DONE;
     }
 
-    /** Appends the {@link DetailsRecords record} of {@code id}, and returns whether it has one. */
+    @Override
     public synchronized boolean readRecord(long id, ByteWriter target) {
         byte[] details = detailsById.get(id);
         if (details != null) {

@@ -21,7 +21,7 @@ public final class ClusterLock {
         void apply() throws IOException;
     }
 
-    /** Waits for other processes, and as a file lock belongs to a whole process, for other threads. Not reentrant. */
+    /** Waits for other processes, and as a file lock belongs to a whole process, for other threads. Not reentrant. Refuses a directory that has a successor. */
     public static synchronized void runLocked(Path clusterDirectory, Change change) throws IOException {
         // Leaves no lock file in a directory that is not a cluster's.
         ClusterFile.read(clusterDirectory);
@@ -32,6 +32,7 @@ public final class ClusterLock {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
             PrivateFiles.inheritDirectoryOwner(file);
             channel.lock();
+            ClusterSuccession.requireNoSuccessor(clusterDirectory);
             change.apply();
         }
     }

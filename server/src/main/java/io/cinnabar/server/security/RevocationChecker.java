@@ -1,6 +1,5 @@
 package io.cinnabar.server.security;
 
-import io.cinnabar.client.SettingsFiles;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.ByteReader;
@@ -14,14 +13,10 @@ import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.config.Generations;
 import io.cinnabar.server.config.ReaderDirectories;
-import io.cinnabar.transport.security.Credential;
-import io.cinnabar.transport.security.SecurityFiles;
 import io.cinnabar.transport.security.TokenEntry;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,8 +28,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.SocketFactory;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** Asks every replica whether it still accepts a token. That needs no token, since the last one may be the revoked one. */
 public final class RevocationChecker {
@@ -53,19 +46,7 @@ public final class RevocationChecker {
         this.clusterDirectory = clusterDirectory;
         this.cluster = cluster;
         readersById = ReaderDirectories.listReaders(clusterDirectory);
-        Path file = clusterDirectory.resolve(SecurityFiles.CA_CERTIFICATE);
-        try {
-            KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
-            authorities.load(null, null);
-            authorities.setCertificateEntry("ca", Credential.parseCertificate(SettingsFiles.readText(file)));
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(authorities);
-            SSLContext context = SSLContext.getInstance("TLSv1.3");
-            context.init(null, trust.getTrustManagers(), null);
-            sockets = context.getSocketFactory();
-        } catch (GeneralSecurityException invalid) {
-            throw new IOException("cannot load file=%s: %s".formatted(file, invalid.getMessage()), invalid);
-        }
+        sockets = AuthoritySockets.createFactory(clusterDirectory);
     }
 
     /** Returns, by replica id, why each replica has not confirmed within {@code timeout} that it refuses {@code tokens}. */
