@@ -24,12 +24,6 @@ final class DeadDetailsCollector {
     /** The steps that run at once while the received details are in the headroom. They mostly wait for the disk. */
     private static final int MAX_STEP_COUNT = 5;
 
-    /** Fetches wait once less than this fraction of the headroom is left, which must last until the next collection. */
-    private static final int KEPT_HEADROOM_DIVISOR = 4;
-
-    /** The log of the new details is at most this many times their size. */
-    private static final int LOG_SIZE_FACTOR = 2;
-
     private final RecoveryContext context;
     private final SnapshotFetch.Session session;
     private final FileDetailsStore details;
@@ -60,11 +54,13 @@ final class DeadDetailsCollector {
         return isScanning || runningStepCount > 0;
     }
 
-    /** Returns whether details beyond {@code requestedBytes} must wait for the space that this collector is freeing. */
+    /**
+     * Returns whether details beyond {@code requestedBytes} must wait for the space that this collector is freeing. They
+     * may use the whole headroom, because only the commit of the transfer frees the log.
+     */
     boolean isFetchingBlocked(long requestedBytes) {
         GarbageBudget budget = context.host().getGarbageBudget().subtractBytes(requestedBytes);
-        return (collection != null || isScanning)
-                && budget.spareBytes() < budget.headroomBytes() / KEPT_HEADROOM_DIVISOR - budget.headroomBytes();
+        return (collection != null || isScanning) && budget.spareBytes() < -budget.headroomBytes();
     }
 
     /** Starts the tasks that are due, if any. {@code missingBytes} is the size of the details that have yet to arrive. */
@@ -82,9 +78,8 @@ final class DeadDetailsCollector {
                     context.host().getMemoryUsage().getImageBytes(),
                     context.store().getPurgeEpoch());
             // The log and the new details grow meanwhile. Steps that prove unnecessary do not run.
-            GarbageBudget finalBudget = budget.subtractBytes(missingBytes)
-                    .withExpectedBytes(missingBytes)
-                    .withKeptLogBytes(computeSharedLogBytes());
+            // Adopted log files are collected too, or their links would keep the log that a skip drops.
+            GarbageBudget finalBudget = budget.subtractBytes(missingBytes).withExpectedBytes(missingBytes);
             if (needsRecount || planCollection(state, DetailsRun::getGarbageBytes, finalBudget) != null) {
                 new Scan(state, finalBudget).start();
             }
@@ -103,12 +98,6 @@ final class DeadDetailsCollector {
         LogView log = context.host().getLogView();
         long checkpointIndex = context.store().getPoint().index();
         return checkpointIndex == 0 || (log.isGapDurable() && log.gapIndex() > checkpointIndex);
-    }
-
-    /** Returns a bound of the newest adopted files that the log also has, whose collection would free nothing. */
-    private long computeSharedLogBytes() {
-        return Math.min(
-                LOG_SIZE_FACTOR * details.getAppendedBytes(), context.log().getDiskBytes());
     }
 
     private @Nullable DetailsCollection planCollection(

@@ -326,7 +326,7 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     }
 
     public void setDiskBudget(DiskBudget budget) {
-        storeBudget = budget.getGarbageBudget().subtractBytes(budget.logBytes() - store.getDiskBytes());
+        storeBudget = budget.getTransferBudget().subtractBytes(-store.getDiskBytes());
         long retentionBytes = settings.log().retentionBytes();
         boolean mayAdopt =
                 environment.version().getCurrent() >= FormatVersion.V7 && budget.getLogLimitBytes() >= retentionBytes;

@@ -65,6 +65,11 @@ public record DiskBudget(
                 getSpareBytes() + Math.max(0, logBytes - KEPT_INTERVAL_COUNT * intervalBytes), getHeadroomBytes());
     }
 
+    /** Is {@link #getGarbageBudget} while no log can be discarded, as during a transfer. */
+    public GarbageBudget getTransferBudget() {
+        return new GarbageBudget(getSpareBytes(), getHeadroomBytes());
+    }
+
     /** Returns by how much the log between two checkpoints may exceed {@link #intervalBytes}, in space that garbage has left. */
     public long getSpareIntervalBytes() {
         return Math.max(0, getGarbageBudget().spareBytes()) / HEADROOM_INTERVAL_COUNT;

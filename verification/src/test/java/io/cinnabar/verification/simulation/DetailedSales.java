@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /** Bookings of one seat, with random details of one size. */
 final class DetailedSales {
-    record Sale(BookingReference reference, byte[] details) {
+    record Sale(BookingReference reference, byte[] details, List<LineRequest> lines) {
         Query.GetBooking createQuery() {
             return new Query.GetBooking(reference);
         }
@@ -50,16 +50,27 @@ final class DetailedSales {
             if (seatIndex == 0) {
                 scenario.execute(scenario.getLeader(), Workload.createLoadCommand(departure));
             }
-            byte[] details = new byte[detailsBytes];
-            scenario.context.random().nextBytes(details);
-            Command.Buy purchase = new Command.Buy(
-                    scenario.createBookingId(),
-                    List.of(new LineRequest.NamedSeats(departure, 0, 1, List.of(new Seat(0, seatIndex)))),
-                    details);
-            sales.add(new Sale(
-                    scenario.execute(scenario.getLeader(), purchase).getValue().reference(), details));
+            sales.add(buyLines(List.of(new LineRequest.NamedSeats(departure, 0, 1, List.of(new Seat(0, seatIndex))))));
             scenario.runMillis(10); // Keeps the slowest follower within the tail of the leader.
         }
+    }
+
+    /** Cancels a sale and sells its seat again, so that the state keeps its size. */
+    void replaceRandomSale() {
+        int index = scenario.context.random().nextInt(sales.size());
+        scenario.execute(
+                        scenario.getLeader(),
+                        new Command.Cancel(sales.get(index).reference()))
+                .getValue();
+        sales.set(index, buyLines(sales.get(index).lines()));
+    }
+
+    private Sale buyLines(List<LineRequest> lines) {
+        byte[] details = new byte[detailsBytes];
+        scenario.context.random().nextBytes(details);
+        Command.Buy purchase = new Command.Buy(scenario.createBookingId(), lines, details);
+        return new Sale(
+                scenario.execute(scenario.getLeader(), purchase).getValue().reference(), details, lines);
     }
 
     /** Cancels the sales whose index in {@link #listSales} passes {@code indexFilter}. */
