@@ -43,6 +43,7 @@ import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -63,6 +64,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // Numbers in files, responses and messages have the same digits on every machine.
+        Locale.setDefault(Locale.ROOT);
         LoggingProvider.select();
         Optional<StartCommand> start = StartArguments.tryParse(arguments, System.getenv());
         System.exit(start.isPresent() ? runReplica(start.get()) : runCommand(arguments));

@@ -39,7 +39,7 @@ final class StreamedList<T> {
         ByteWriter json = new ByteWriter();
         if (!isStarted) {
             isStarted = true;
-            json.writeBytes("{\"log_index\":%d,\"event_cursor\":\"%s\",\"%s\":["
+            json.writeBytes("{\"log_index\":%s,\"event_cursor\":\"%s\",\"%s\":["
                     .formatted(page.cursor().index(), page.cursor(), fieldName)
                     .getBytes(StandardCharsets.UTF_8));
         }

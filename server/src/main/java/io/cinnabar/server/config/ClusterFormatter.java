@@ -103,7 +103,7 @@ public final class ClusterFormatter {
                 """
                 # Every option of `cinnabar start` can be set here, without its leading dashes.
                 cluster-id=%s
-                replica-id=%d
+                replica-id=%s
                 replicas=%s
                 """.formatted(cluster.clusterId(), replicaId, cluster.formatReplicas()) + extraLines);
     }

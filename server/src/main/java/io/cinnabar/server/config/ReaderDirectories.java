@@ -66,7 +66,8 @@ public final class ReaderDirectories {
     public static int readLastNumber(Path clusterDirectory) throws IOException {
         String text =
                 readRecord(clusterDirectory).getProperty(LAST_NUMBER_KEY, "0").strip();
-        if (!text.matches("\\d{1,4}")) {
+        // Release 0.3.0 wrote the digits of its locale.
+        if (!text.matches("\\p{Nd}{1,4}")) {
             throw new IllegalArgumentException("file=%s: %s='%s' is not a reader's number"
                     .formatted(clusterDirectory.resolve(FILE_NAME), LAST_NUMBER_KEY, text));
         }
@@ -122,7 +123,7 @@ public final class ReaderDirectories {
                 """
                 # Every option of `cinnabar start` can be set here, without its leading dashes.
                 cluster-id=%s
-                reader=%d
+                reader=%s
                 reader-address=%s
                 replicas=%s
                 """.formatted(cluster.clusterId(), number, address, cluster.formatReplicas())
@@ -139,7 +140,7 @@ public final class ReaderDirectories {
             throws IOException {
         StringBuilder content =
                 new StringBuilder("# Every reader's address, for `cinnabar token`, `certificate` and `member`.\n");
-        content.append("%s=%d\n".formatted(LAST_NUMBER_KEY, lastNumber));
+        content.append("%s=%s\n".formatted(LAST_NUMBER_KEY, lastNumber));
         readers.forEach(
                 (readerId, address) -> content.append("%s=%s\n".formatted(ReaderIds.formatName(readerId), address)));
         Path file = clusterDirectory.resolve(FILE_NAME);

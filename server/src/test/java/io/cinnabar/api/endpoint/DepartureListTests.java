@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -227,6 +228,22 @@ class DepartureListTests {
                         .get("departures")
                         .size())
                 .isEqualTo(definitions.size());
+    }
+
+    @Test
+    void wholeListIsJsonInALocaleWithOtherDigits() throws Exception {
+        Locale locale = Locale.getDefault(Locale.Category.FORMAT);
+        Locale.setDefault(Locale.Category.FORMAT, Locale.forLanguageTag("ar-EG-u-nu-arab"));
+        try {
+            assertThat(cluster.connect(3, null)
+                            .get("/v1/departures?limit=all")
+                            .expectStatus(200)
+                            .get("log_index")
+                            .isIntegralNumber())
+                    .isTrue();
+        } finally {
+            Locale.setDefault(Locale.Category.FORMAT, locale);
+        }
     }
 
     @ParameterizedTest
