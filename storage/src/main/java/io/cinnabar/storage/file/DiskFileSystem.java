@@ -271,16 +271,11 @@ public final class DiskFileSystem implements FileSystem {
     }
 
     /** Where the file system has no birth times, the JDK reports the modification time, which is no identity. */
-    private synchronized boolean hasBirthTimes() throws IOException {
-        BasicFileAttributes before = Files.readAttributes(directory, BasicFileAttributes.class);
-        if (!before.creationTime().equals(before.lastModifiedTime())) {
-            return true;
-        }
-        Files.setLastModifiedTime(
-                directory, FileTime.from(before.creationTime().toInstant().plusSeconds(2)));
-        return Files.readAttributes(directory, BasicFileAttributes.class)
-                .creationTime()
-                .equals(before.creationTime());
+    private boolean hasBirthTimes() throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(directory, BasicFileAttributes.class);
+        return !attributes.creationTime().equals(attributes.lastModifiedTime())
+                || !NativeCalls.IS_LINUX
+                || BirthTimes.areRecorded(directory);
     }
 
     static StorageException createFailure(String operation, Path path, IOException cause) {
