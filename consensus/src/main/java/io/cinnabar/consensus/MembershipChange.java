@@ -86,7 +86,7 @@ final class MembershipChange {
     String describeWait() {
         Phase phase = context.getMembership().getPhase();
         if (phase == Phase.LEARNING && !findUnreadyIds().isEmpty()) {
-            return "The change of membership waits until replicas %s are complete, and reach all the other new voters."
+            return "The change of membership waits until replicas %s are complete, have memory and disk space, and reach all the other new voters."
                     .formatted(findUnreadyIds());
         }
         if (phase == Phase.LEARNING && areTargetClocksAhead()) {

@@ -463,7 +463,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
                 && getCondition().canVote()
                 && getCondition().isComplete()
                 && registry.areComponentsComplete()
-                && (isVoter() || !(maintenance.getMemoryMonitor().isLocallyFull() || isDiskFull()));
+                && (isVoter() || !(maintenance.getMemoryMonitor().isLocallyFull() || diskAdmission.isOwnDiskFull()));
     }
 
     private boolean isVoter() {

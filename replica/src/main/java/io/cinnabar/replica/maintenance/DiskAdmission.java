@@ -39,6 +39,7 @@ public final class DiskAdmission {
     private final Map<Integer, Report> reportsByReplicaId = new HashMap<>();
     private @Nullable String warning;
     private long warningNanos;
+    private boolean isOwnDiskFull;
 
     public DiskAdmission(ReplicaEnvironment environment, ReplicaSettings settings, RequestPath requests) {
         this.environment = environment;
@@ -59,6 +60,7 @@ public final class DiskAdmission {
         if (isVoting) {
             broadcastReport(isLogOutOfSpace ? Long.MIN_VALUE : budget.getUsableBytes());
         }
+        isOwnDiskFull = budget.isFull() || isLogOutOfSpace;
         long majorityBytes = computeMajorityBytes();
         boolean isMajorityFull = majorityBytes < -budget.getLogMarginBytes();
         requests.setDiskState(budget.isFull() || isMajorityFull, isLogOutOfSpace);
@@ -79,6 +81,11 @@ public final class DiskAdmission {
         } else if (environment.getNanos() - warningNanos > WARNING_NANOS) {
             warning = null;
         }
+    }
+
+    /** Unlike the refusal of sales, this does not depend on the voters' disks, which a move to new machines relieves. */
+    public boolean isOwnDiskFull() {
+        return isOwnDiskFull;
     }
 
     private void broadcastReport(long usableBytes) {

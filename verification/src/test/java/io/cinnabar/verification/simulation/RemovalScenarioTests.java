@@ -32,6 +32,25 @@ final class RemovalScenarioTests {
         }
     }
 
+    @Test
+    void votersWithFullDisksMoveToLargerMachinesAndSalesResume() {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setMinFreeKib(4096))) {
+            List<SimulatedMachine> oldVoters = List.copyOf(scenario.getMachines());
+            oldVoters.forEach(machine ->
+                    machine.getDisk().setCapacityBytes(machine.getDisk().getUsedBytes() + (1536 << 10)));
+            scenario.runMillis(2_000);
+            List<SimulatedMachine> newVoters =
+                    Stream.generate(() -> startNewMachine(scenario)).limit(3).toList();
+
+            scenario.getLeader()
+                    .administer(AdminRequest.createVoterChange(
+                            0, newVoters.stream().map(SimulatedMachine::getId).toList()));
+            scenario.waitUntil(() -> oldVoters.stream().noneMatch(SimulatedMachine::isRunning));
+
+            scenario.buySeat(newVoters.getFirst(), 0);
+        }
+    }
+
     private static SimulatedMachine startNewMachine(Scenario scenario) {
         SimulatedMachine machine =
                 scenario.cluster.addMachine(scenario.getMachines().getFirst().getProfile());
