@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * Serves the log and the state to readers that rejoin. Unlike a voter, a reader makes its source retain no log, defer no
- * checkpoint and admit no fewer commands, and it gets nothing while a voter uses this source. Confined to the core thread.
+ * checkpoint and admit no fewer commands, and it gets only the pacer's floor while a voter fetches the state from this source. Confined to the core thread.
  */
 public final class ReaderSource {
     /** Further readers get only the digest of their snapshot, and fetch from other sources or wait. */
@@ -35,13 +35,13 @@ public final class ReaderSource {
         this.recovery = recovery;
         leases = new SnapshotLeases(
                 context, () -> recovery.canServeState() ? context.host().openLeasedSnapshot() : null);
+        leases.setMaxLeaseCount(MAX_LEASE_COUNT);
         server = new FetchServer(context, leases);
     }
 
     /** Handles a reader's request, and ignores any other message. */
     public void handleMessage(int readerId, Message message) {
         requestNanosByReaderId.put(readerId, context.getNanos());
-        boolean isAvailable = !recovery.isPeerRecovering();
         switch (message) {
             case StatusRequest request ->
                 server.handleStatusRequest(
@@ -50,8 +50,7 @@ public final class ReaderSource {
                         !recovery.isRepairing(),
                         recovery.isCompleteCopy(),
                         recovery.canServeState() && leases.canHoldFor(readerId));
-            case FetchRequest request when isAvailable -> server.handleRequest(readerId, request);
-            case FetchRequest request -> context.sendMessage(readerId, new Message.FetchRefusal(request.requestId()));
+            case FetchRequest request -> server.handleRequest(readerId, request);
             case LeaseRenewal renewal -> leases.renew(readerId, renewal);
             case LeaseRelease release -> leases.release(readerId, release.sessionId());
             default -> {}
@@ -71,9 +70,8 @@ public final class ReaderSource {
     public void tick(double latencyRatio) {
         long nowNanos = context.getNanos();
         requestNanosByReaderId.values().removeIf(nanos -> nowNanos - nanos > RecoverySettings.RESPONSE_TIMEOUT_NANOS);
-        leases.setMaxLeaseCount(recovery.isPeerRecovering() ? 0 : MAX_LEASE_COUNT);
         leases.tick();
-        server.tick(latencyRatio);
+        server.tick(recovery.isServingTransfer() ? Double.POSITIVE_INFINITY : latencyRatio);
     }
 
     void setMaxUndoBytes(long byteCount) {

@@ -188,7 +188,7 @@ public final class Recovery {
         if (rejoin == null) {
             return Stage.COMPLETE;
         }
-        return rejoin.isPlanning() ? Stage.PLANNING : Stage.FETCHING;
+        return rejoin.getStage();
     }
 
     public Readiness getReadiness() {

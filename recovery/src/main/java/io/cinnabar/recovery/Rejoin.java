@@ -2,6 +2,7 @@ package io.cinnabar.recovery;
 
 import static io.cinnabar.recovery.RecoverySettings.MARKER_TIMEOUT_NANOS;
 
+import io.cinnabar.cluster.Topology.Stage;
 import io.cinnabar.engine.image.DamagedStateException;
 import io.cinnabar.recovery.LogCatchUp.Mode;
 import io.cinnabar.recovery.RecoveryEffect.DiscardState;
@@ -83,6 +84,11 @@ final class Rejoin {
     private long nextCheckpointNanos;
     private final long startNanos;
 
+    /** The sum of the received bytes and the synced index, which changes with either. */
+    private long progress;
+
+    private long progressNanos;
+
     private sealed interface Phase {}
 
     /** @param isReplayStuck whether peers failed to send entries that they claim to have */
@@ -114,6 +120,7 @@ final class Rejoin {
         isStateUnreadable = checkpointCondition == CheckpointCondition.UNREADABLE;
         this.checkpointCondition = isStateUnreadable ? CheckpointCondition.TRUSTED : checkpointCondition;
         startNanos = context.getNanos();
+        progressNanos = startNanos;
         report = new RejoinReport(context);
         rateMeter = new RejoinRateMeter(startNanos);
         report.recordEvent("recovery_started");
@@ -135,8 +142,12 @@ final class Rejoin {
         return servingCriterion.isMet() ? Readiness.SERVING : Readiness.RECOVERING;
     }
 
-    boolean isPlanning() {
-        return phase instanceof Planning;
+    /** A rejoin that is stuck, as on a hung or full disk, must not make the peers of its site wait. */
+    Stage getStage() {
+        if (context.getNanos() - progressNanos > SiteTurn.MAX_STALL_NANOS) {
+            return Stage.SILENT;
+        }
+        return phase instanceof Planning ? Stage.PLANNING : Stage.FETCHING;
     }
 
     RejoinReport getReport() {
@@ -194,6 +205,10 @@ final class Rejoin {
         LogView log = context.host().getLogView();
         StateView state = context.host().getStateView();
         logCatchUp.sampleCommitIndex(log);
+        if (progress != report.getReceivedBytes() + log.syncedIndex()) {
+            progress = report.getReceivedBytes() + log.syncedIndex();
+            progressNanos = context.getNanos();
+        }
         rateMeter.sampleRates(
                 context.getNanos(), report.getReceivedBytes(), log, logCatchUp.getMode() == Mode.FOLLOWING, sources);
         report.sampleRemainder(

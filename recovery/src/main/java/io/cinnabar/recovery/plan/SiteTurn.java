@@ -6,8 +6,11 @@ import java.time.Duration;
 
 /** Lets one replica of a returning site fetch the state from the other sites, and the rest fetch it from that one. */
 public final class SiteTurn {
-    /** A peer that is stuck delays a rejoin by no more than this. */
-    public static final long MAX_WAIT_NANOS = Duration.ofSeconds(30).toNanos();
+    /** A slow peer delays a rejoin by no more than this, which is half of the promised time. */
+    public static final long MAX_WAIT_NANOS = Duration.ofSeconds(15).toNanos();
+
+    /** A replica that has neither received nor stored anything for this long gives up its turn. */
+    public static final long MAX_STALL_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** Replicas that start together may begin before they hear each other. A transfer that is older has too much to lose. */
     public static final long MAX_YIELD_NANOS = Duration.ofSeconds(2).toNanos();

@@ -4,6 +4,7 @@ import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.PeerMap;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.Topology;
+import io.cinnabar.consensus.Raft;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,11 +38,11 @@ public final class PayloadDistributor {
         pathsByPeerId = new PeerMap<>(membership, PayloadPath::new);
     }
 
-    public void distribute(Proposal proposal, IntPredicate isRecipient) {
+    public void distribute(Proposal proposal, int leaderId, IntPredicate isRecipient) {
         List<PayloadPath> direct = new ArrayList<>();
         List<PayloadPath> closed = new ArrayList<>();
         int[] relayMasks = createRelayMasks();
-        for (PayloadPath path : gateways.selectPaths(pathsByPeerId.listValues(), isRecipient, relayMasks)) {
+        for (PayloadPath path : gateways.selectPaths(pathsByPeerId.listValues(), isRecipient, leaderId, relayMasks)) {
             (path.isOpen() ? direct : closed).add(path);
         }
         // One copy must leave in any case, and takes the shortest queue.
@@ -131,7 +132,8 @@ public final class PayloadDistributor {
         }
         int[] relayMasks = createRelayMasks();
         IntPredicate isTarget = peerId -> (message.relayMask() & (1 << peerId)) != 0;
-        for (PayloadPath path : gateways.selectPaths(pathsByPeerId.listValues(), isTarget, relayMasks)) {
+        for (PayloadPath path :
+                gateways.selectPaths(pathsByPeerId.listValues(), isTarget, Raft.NO_REPLICA, relayMasks)) {
             send(path, message.proposal(), relayMasks[path.peerId]);
         }
     }

@@ -40,15 +40,17 @@ final class SiteGateways {
     /**
      * Returns the paths to the recipients that no gateway reaches, the gateways included.
      *
+     * @param leaderId is the gateway of its site while it answers, so that no commit depends on a relay
      * @param relayMasks by replica id, receives a bit for each replica to which that gateway must relay
      */
-    List<PayloadPath> selectPaths(List<PayloadPath> paths, IntPredicate isRecipient, int[] relayMasks) {
+    List<PayloadPath> selectPaths(List<PayloadPath> paths, IntPredicate isRecipient, int leaderId, int[] relayMasks) {
         List<PayloadPath> selected = new ArrayList<>(paths.size());
         for (PayloadPath path : paths) {
             if (!isRecipient.test(path.peerId)) {
                 continue;
             }
-            PayloadPath gateway = topology.isRemote(path.peerId) ? chooseGateway(paths, isRecipient, path) : path;
+            PayloadPath gateway =
+                    topology.isRemote(path.peerId) ? chooseGateway(paths, isRecipient, leaderId, path) : path;
             wasGateway[path.peerId] = gateway == path;
             if (gateway != path && canRelay(gateway, path.peerId)) {
                 relayMasks[gateway.peerId] |= 1 << path.peerId;
@@ -60,12 +62,13 @@ final class SiteGateways {
     }
 
     /** Returns the same path for each {@code member} of a site, since updating {@link #wasGateway} only favours it. */
-    private PayloadPath chooseGateway(List<PayloadPath> paths, IntPredicate isRecipient, PayloadPath member) {
+    private PayloadPath chooseGateway(
+            List<PayloadPath> paths, IntPredicate isRecipient, int leaderId, PayloadPath member) {
         PayloadPath best = member;
         int bestScore = -1;
         for (PayloadPath path : paths) {
             if (topology.haveSameSite(path.peerId, member.peerId) && isRecipient.test(path.peerId)) {
-                int score = scorePath(path);
+                int score = path.peerId == leaderId && isAnswering(path) ? Integer.MAX_VALUE : scorePath(path);
                 if (score > bestScore) {
                     best = path;
                     bestScore = score;

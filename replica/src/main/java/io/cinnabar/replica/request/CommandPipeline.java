@@ -183,10 +183,9 @@ public final class CommandPipeline {
     private void resendUnlogged(List<Payload> payloads, long nowNanos) {
         Set<PayloadId> loggedIds = router.listLoggedPayloadIds(origin, dispatchedIndex);
         for (Payload payload : payloads) {
-            if (loggedIds.contains(new PayloadId(payload.bytes))) {
-                payload.sendNanos = nowNanos;
-            } else {
-                send(payload, nowNanos);
+            payload.sendNanos = nowNanos;
+            if (!loggedIds.contains(new PayloadId(payload.bytes)) && router.proposeDirectly(payload.bytes)) {
+                payload.sendCount++;
             }
         }
     }

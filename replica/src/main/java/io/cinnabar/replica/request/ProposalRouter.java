@@ -112,12 +112,21 @@ public final class ProposalRouter {
 
     /** Sends the entry to the current leader, which may lose it. Returns false if there is none. */
     public boolean propose(EntryType type, byte[] payload) {
+        return sendProposal(type, payload, type == EntryType.COMMANDS && payload.length >= sharedPayloadBytes);
+    }
+
+    /** Is {@link #propose} for commands that have timed out. It uses no relay, since one may have lost them. */
+    boolean proposeDirectly(byte[] payload) {
+        return sendProposal(EntryType.COMMANDS, payload, /* isShared= */ false);
+    }
+
+    private boolean sendProposal(EntryType type, byte[] payload, boolean isShared) {
         int leaderId = raft.getLeaderId();
         if (leaderId == Raft.NO_REPLICA) {
             return false;
         }
         Proposal proposal = new Proposal(replicaId, raft.getTerm(), incarnation, ++sentCount, type, payload);
-        if (type == EntryType.COMMANDS && payload.length >= sharedPayloadBytes) {
+        if (isShared) {
             share(proposal);
         } else if (leaderId != replicaId) {
             ByteWriter header = proposal.encodeHeader(new ByteWriter().writeEnum(PeerMessageType.PROPOSAL));
@@ -236,6 +245,7 @@ public final class ProposalRouter {
         payloads.getDistributor()
                 .distribute(
                         proposal,
+                        raft.getLeaderId(),
                         peerId -> peerId == raft.getLeaderId()
                                 || payloads.getRecipients().isRecipient(peerId));
     }

@@ -1,11 +1,9 @@
 package io.cinnabar.replica.status;
 
 import io.cinnabar.cluster.Topology;
-import io.cinnabar.consensus.FollowerStatus;
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.VotingState;
 import io.cinnabar.replica.ReplicaObserver;
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +13,7 @@ public final class LeadershipMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipMonitor.class);
 
     private final Raft raft;
-    private final Topology topology;
+    private final SuccessorChoice successors;
     private final ReplicaObserver observer;
     private final long leaderlessNanos;
     private long leaderTerm;
@@ -24,7 +22,7 @@ public final class LeadershipMonitor {
     private @Nullable VotingState votingState;
 
     public LeadershipMonitor(Raft raft, Topology topology, ReplicaObserver observer, long leaderlessNanos) {
-        this.topology = topology;
+        successors = new SuccessorChoice(raft, topology);
         this.observer = observer;
         this.raft = raft;
         this.leaderlessNanos = leaderlessNanos;
@@ -32,6 +30,7 @@ public final class LeadershipMonitor {
 
     /** Returns whether a leader is known that was not at the previous call. */
     public boolean pollNewLeader(long nowNanos) {
+        successors.advanceTime(nowNanos);
         if (votingState != raft.getVotingState()) {
             votingState = raft.getVotingState();
             observer.onVotingStateChanged(votingState);
@@ -64,19 +63,8 @@ public final class LeadershipMonitor {
         return leaderChangeCount;
     }
 
-    /**
-     * Starts a transfer to {@code targetId}, or if that is 0 to the most recent voter, preferring one without a gap, and then the best site. Returns
-     * whether it started.
-     */
+    /** Starts a transfer to {@code targetId}, or if that is 0 to the {@link SuccessorChoice}. Returns whether one is running. */
     public boolean transferLeadership(int targetId) {
-        return raft.getFollowerStatuses().stream()
-                .filter(follower -> follower.isActive() && follower.isVoting() && follower.isReplicating())
-                .filter(follower -> targetId == Raft.NO_REPLICA || follower.replicaId() == targetId)
-                .max(Comparator.comparing((FollowerStatus follower) -> !follower.hasGap())
-                        .thenComparingInt(follower ->
-                                -topology.getSite(follower.replicaId()).leaderRank())
-                        .thenComparingLong(FollowerStatus::matchIndex))
-                .map(follower -> raft.transferLeadership(follower.replicaId()))
-                .orElse(false);
+        return targetId == Raft.NO_REPLICA ? successors.transferToBestFollower() : raft.transferLeadership(targetId);
     }
 }

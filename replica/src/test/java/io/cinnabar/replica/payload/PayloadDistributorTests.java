@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.Site;
 import io.cinnabar.cluster.Topology;
+import io.cinnabar.consensus.Raft;
 import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.Bytes;
@@ -198,7 +199,7 @@ class PayloadDistributorTests implements PeerTransport {
     /** Returns the relay mask of each direct recipient. */
     private Map<Integer, Integer> distribute() {
         hops.clear();
-        distributor.distribute(PROPOSAL, _ -> true);
+        distributor.distribute(PROPOSAL, Raft.NO_REPLICA, _ -> true);
         return hops.stream()
                 .collect(Collectors.toMap(Hop::peerId, hop -> hop.message().relayMask()));
     }

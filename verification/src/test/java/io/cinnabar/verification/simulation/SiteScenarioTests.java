@@ -8,6 +8,7 @@ import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.verification.simulation.client.Attempt;
+import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulatedNetwork.LinkState;
 import java.time.Instant;
@@ -115,6 +116,74 @@ class SiteScenarioTests {
         long commitIndex = scenario.getLeader().getStatus().commitIndex();
         scenario.runMillis(100);
         assertThat(listSite("b")).allMatch(machine -> machine.getStatus().appliedIndex() >= commitIndex);
+    }
+
+    @Test
+    void replicaThatReachesTheLeaderAnswersALargeCommandWhicheverLinkIsCut() {
+        startCluster();
+        for (SimulatedMachine first : scenario.getMachines()) {
+            for (SimulatedMachine second : scenario.getMachines()
+                    .subList(first.getId(), scenario.getMachines().size())) {
+                SimulatedMachine leader = scenario.getLeader();
+                setLinkState(first, second, LinkState.DROPPING);
+                List<SimulatedMachine> ends = List.of(first, second);
+                for (SimulatedMachine origin :
+                        ends.contains(leader) ? scenario.listOthers(ends) : scenario.getMachines()) {
+                    Command.Buy purchase =
+                            new Command.Buy(scenario.createBookingId(), Scenario.createLines(0), new byte[16_000]);
+                    Attempt attempt = scenario.send(origin, scenario.track(purchase));
+                    scenario.runMillis(500);
+                    assertThat(attempt.hasResults())
+                            .as("originId=%d without the link %d-%d", origin.getId(), first.getId(), second.getId())
+                            .isTrue();
+                }
+                scenario.network.heal();
+                scenario.runMillis(2000);
+            }
+        }
+    }
+
+    /** A disk that has only just begun to hang is not known to, and costs an election. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2000})
+    void stoppingLeaderHandsOverPastAPeerOfItsSiteWhoseDiskHangs(int hangMillis) {
+        startCluster();
+        SimulatedMachine leader = scenario.getLeader();
+        SimulatedMachine hung = listSite("a").stream()
+                .filter(machine -> machine != leader)
+                .findFirst()
+                .orElseThrow();
+        scenario.startLoad();
+        hangDisk(hung);
+        scenario.runMillis(hangMillis);
+
+        long startNanos = scenario.context.events().getNanos();
+        leader.drain();
+        scenario.waitUntil(() -> scenario.cluster.findLeader() != null && scenario.cluster.findLeader() != leader);
+
+        assertThat(scenario.context.events().getNanos() - startNanos)
+                .isLessThan((hangMillis == 0 ? 1500 : 200) * MILLISECOND);
+        assertThat(scenario.cluster.findLeader()).isIn(listSite("b"));
+    }
+
+    @Test
+    void rejoinDoesNotWaitForAPeerOfItsSiteWhoseDiskHangs() {
+        startCluster();
+        SimulatedMachine subject = listSite("b").getLast();
+        subject.kill();
+        hangDisk(listSite("b").getFirst());
+        missSales(List.of());
+
+        subject.start();
+        scenario.runMillis(8000);
+
+        assertThat(subject.isServing()).isTrue();
+    }
+
+    private static void hangDisk(SimulatedMachine machine) {
+        for (ExecutorKind kind : List.of(ExecutorKind.LOG, ExecutorKind.METADATA, ExecutorKind.BACKGROUND)) {
+            machine.stall(kind, 100_000 * MILLISECOND);
+        }
     }
 
     @Test
