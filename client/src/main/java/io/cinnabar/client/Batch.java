@@ -65,8 +65,8 @@ final class Batch implements Comparable<Batch> {
     private @Nullable BitSet growingRequests;
     private @Nullable Boolean canUseReader;
 
-    /** Orders the two results of {@link #splitByGrowth}, which have the same sequence. */
-    private boolean isSecondPart;
+    /** Orders the parts of a batch that was split, which have the same sequence. */
+    long partNumber;
 
     Batch(
             FrameType type,
@@ -223,11 +223,20 @@ final class Batch implements Comparable<Batch> {
         }
         BitSet others = (BitSet) growing.clone();
         others.flip(0, getCount());
-        Batch secondPart = selectRequests(others);
-        secondPart.isSecondPart = true;
         Batch firstPart = selectRequests(growing);
         firstPart.lastRefusal = lastRefusal;
-        return List.of(firstPart, secondPart);
+        return List.of(firstPart, selectRequests(others));
+    }
+
+    /** Returns consecutive parts of at most {@code maxCount} requests. */
+    List<Batch> splitByCount(int maxCount) {
+        List<Batch> parts = new ArrayList<>();
+        for (int index = 0; index < getCount(); index += maxCount) {
+            Batch part = selectRange(index, Math.min(index + maxCount, getCount()));
+            part.lastRefusal = lastRefusal;
+            parts.add(part);
+        }
+        return parts;
     }
 
     private BitSet getGrowingRequests() {
@@ -262,7 +271,7 @@ final class Batch implements Comparable<Batch> {
                 keptOperations.toArray(NO_OPERATIONS),
                 keptCallbacks.toArray(new ResultCallback<?>[0]));
         remainder.sequence = sequence;
-        remainder.isSecondPart = isSecondPart;
+        remainder.partNumber = partNumber;
         remainder.isIndivisible = isIndivisible;
         remainder.expiryNanos = expiryNanos;
         remainder.unresolvedAttemptCount = unresolvedAttemptCount;
@@ -291,7 +300,7 @@ final class Batch implements Comparable<Batch> {
     @Override
     public int compareTo(Batch other) {
         return sequence == other.sequence
-                ? Boolean.compare(isSecondPart, other.isSecondPart)
+                ? Long.compare(partNumber, other.partNumber)
                 : Long.compare(sequence, other.sequence);
     }
 

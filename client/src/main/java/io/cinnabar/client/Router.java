@@ -56,6 +56,7 @@ final class Router {
     private final TreeSet<Batch> awaitingHandshake = new TreeSet<>();
 
     private long nextSequence;
+    private long lastPartNumber;
     private int answeringReplicaId;
 
     Router(ClientSettings settings, Network network, RequestQueue queue, long affinitySeed, RandomGenerator random) {
@@ -199,14 +200,21 @@ final class Router {
         for (Batch batch = awaitingReplica.first(); batch != null; batch = awaitingReplica.higher(batch)) {
             List<Batch> parts = batch.splitByGrowth();
             if (!parts.isEmpty()) {
-                forget(batch);
-                parts.forEach(part -> start(part, nowNanos));
+                replaceByParts(batch, parts, nowNanos);
             } else if (!batch.needsDiskSpace()) {
                 if (!congestionWindow.isOpen(sumInFlightBytes(), nowNanos) || !trySend(batch, nowNanos)) {
                     return;
                 }
                 awaitingReplica.remove(batch);
             }
+        }
+    }
+
+    private void replaceByParts(Batch batch, List<Batch> parts, long nowNanos) {
+        forget(batch);
+        for (Batch part : parts) {
+            part.partNumber = ++lastPartNumber;
+            start(part, nowNanos);
         }
     }
 
@@ -288,7 +296,14 @@ final class Router {
         } else if (type == FrameType.INVALID) {
             List<InvalidRequest> invalidRequests = decodeInvalidRequests(reader, batch.getCount());
             endpoint.removeAttempt(attempt);
-            excludeRequests(batch, invalidRequests, nowNanos);
+            InvalidRequest first = invalidRequests.get(0);
+            if (first.refusal() == Refusal.OVERLOADED) {
+                // The frame exceeds a retailer's burst. Half of that passes before the replica's limiter is full again.
+                batch.recordRefusal(first.refusal());
+                replaceByParts(batch, batch.splitByCount(Math.max(1, first.index() / 2)), nowNanos);
+            } else {
+                excludeRequests(batch, invalidRequests, nowNanos);
+            }
         } else if (type == FrameType.STATUS && batch.type == FrameType.ADMIN) {
             ReplicaStatus status = ReplicaStatus.decode(reader);
             endpoint.removeAttempt(attempt);

@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
  * @param storesFingerprintExtensions a result is stored with all 64 bits of a fingerprint that has them
  * @param recordsEvents changes emit events, and a state machine stores the caller's name
  * @param hasTimedIds a timed id is refused outside its window, and its records end with that window
+ * @param hasIdOrigins the records of a request id show whether a caller chose it, and a named key has a secret booking id
+ * @param countsRetailerResults a partition counts the bytes of each retailer's results
  */
 public record EngineRules(
         boolean hasPackedDeadlines,
@@ -21,7 +23,9 @@ public record EngineRules(
         boolean convertsResults,
         boolean storesFingerprintExtensions,
         boolean recordsEvents,
-        boolean hasTimedIds)
+        boolean hasTimedIds,
+        boolean hasIdOrigins,
+        boolean countsRetailerResults)
         implements ImageRules {
     private static final EngineRules[] BY_VERSION = IntStream.rangeClosed(FormatVersion.V1, FormatVersion.CURRENT)
             .mapToObj(EngineRules::resolveRules)
@@ -44,6 +48,8 @@ public record EngineRules(
                 /* convertsResults= */ version >= FormatVersion.V5,
                 /* storesFingerprintExtensions= */ version >= FormatVersion.V7,
                 /* recordsEvents= */ version >= FormatVersion.V7,
-                /* hasTimedIds= */ version >= FormatVersion.V7);
+                /* hasTimedIds= */ version >= FormatVersion.V7,
+                /* hasIdOrigins= */ version >= FormatVersion.V8,
+                /* countsRetailerResults= */ version >= FormatVersion.V8);
     }
 }

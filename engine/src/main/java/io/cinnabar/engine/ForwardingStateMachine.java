@@ -4,6 +4,7 @@ import io.cinnabar.engine.details.DetailsConsumer;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
+import java.util.Map;
 
 /** The base of a decorator: passes every call to another state machine. */
 public abstract class ForwardingStateMachine implements StateMachine {
@@ -29,6 +30,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean isInternal(byte[] array, int offset) {
+        return delegate.isInternal(array, offset);
+    }
+
+    @Override
     public boolean readsDetails(byte[] array, int offset) {
         return delegate.readsDetails(array, offset);
     }
@@ -51,6 +57,11 @@ public abstract class ForwardingStateMachine implements StateMachine {
     @Override
     public long measureSharedOpaqueIdBytes(Segment segment) {
         return delegate.measureSharedOpaqueIdBytes(segment);
+    }
+
+    @Override
+    public Map<Long, Long> measureRetailerBytes(Segment segment, long logTime) {
+        return delegate.measureRetailerBytes(segment, logTime);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
+import java.util.Map;
 
 /**
  * A deterministic application whose whole state is in segments and details. Each thread has its own instance, so fields
@@ -31,6 +32,11 @@ public interface StateMachine {
     /** Returns whether a valid command needs the admin role rather than the sell role. */
     boolean isAdministrative(byte[] array, int offset);
 
+    /** Returns whether only a replica itself may submit a valid command, on behalf of a caller that it has checked. */
+    default boolean isInternal(byte[] array, int offset) {
+        return false;
+    }
+
     /** Returns whether a valid read can return personal data, and so needs the details role rather than the read role. */
     default boolean readsDetails(byte[] array, int offset) {
         return false;
@@ -54,6 +60,11 @@ public interface StateMachine {
     /** Is {@link #measureOpaqueIdBytes} for an existing shared segment. */
     default long measureSharedOpaqueIdBytes(Segment segment) {
         return 0;
+    }
+
+    /** Returns the bytes of the results in an existing shared segment, for each hash of a retailer's name. It must change no state. */
+    default Map<Long, Long> measureRetailerBytes(Segment segment, long logTime) {
+        return Map.of();
     }
 
     /**

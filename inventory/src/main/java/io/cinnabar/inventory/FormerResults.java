@@ -1,6 +1,7 @@
 package io.cinnabar.inventory;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.deduplication.IdOrigin;
 import io.cinnabar.engine.deduplication.ResultStore;
 import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.inventory.state.Rules;
@@ -28,7 +29,8 @@ final class FormerResults {
     /** Ignores {@code DEFINITION_CHANGED}, which the front end could not resolve once that definition is restored. */
     @Nullable
     StoredResult findResult(byte[] array, int offset, ExecutionContext context) {
-        StoredResult stored = results.findResult(context.getSharedSegment(0), array, offset, context.getLogTime());
+        StoredResult stored =
+                results.findResult(context.getSharedSegment(0), array, offset, IdOrigin.UNKNOWN, context.getLogTime());
         if (stored == null) {
             return null;
         }
@@ -62,7 +64,7 @@ final class FormerResults {
         if (!result.readBoolean()) {
             return true;
         }
-        if (!describer.wrap(array, offset)) {
+        if (!describer.wrap(array, offset, context)) {
             return result.getRemaining() == Byte.BYTES;
         }
         return !describer.getRequest().opcode.isAdministrative() && describer.canDescribe(result, context);

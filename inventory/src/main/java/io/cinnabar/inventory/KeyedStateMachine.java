@@ -1,16 +1,18 @@
 package io.cinnabar.inventory;
 
+import io.cinnabar.engine.EngineRules;
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.ForwardingStateMachine;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.deduplication.DeduplicatingStateMachine;
+import io.cinnabar.engine.deduplication.IdOrigin;
+import io.cinnabar.engine.deduplication.KeySettings;
 import io.cinnabar.engine.deduplication.ResultPolicy;
 import io.cinnabar.engine.deduplication.ResultStore;
 import io.cinnabar.engine.deduplication.ScopedRequestIds;
 import io.cinnabar.engine.deduplication.StoredResult;
 import io.cinnabar.engine.partition.RequestGroup;
-import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.inventory.state.AppliedRequests;
 import io.cinnabar.inventory.state.KeyUse;
 import io.cinnabar.inventory.state.Rules;
@@ -23,6 +25,7 @@ import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.TimedIds;
+import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.Opcode;
@@ -37,74 +40,18 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     private static final int NO_OFFSET = -1;
     private static final Rejection.Cause[] CAUSES = Rejection.Cause.values();
 
-    /** Hides the home segment, which precedes the keys of the wrapped command. */
-    private record CommandContext(ExecutionContext outer) implements ExecutionContext {
-        @Override
-        public long getLogTime() {
-            return outer.getLogTime();
-        }
-
-        @Override
-        public int getFormatVersion() {
-            return outer.getFormatVersion();
-        }
-
-        @Override
-        public Segment getSegment(int keyIndex) {
-            return outer.getSegment(keyIndex + 1);
-        }
-
-        @Override
-        public Segment getSharedSegment() {
-            return outer.getSharedSegment();
-        }
-
-        @Override
-        public Segment getSharedSegment(int keyIndex) {
-            return outer.getSharedSegment(keyIndex + 1);
-        }
-
-        @Override
-        public long storeDetails(int offset, int length) {
-            return outer.storeDetails(offset, length);
-        }
-
-        @Override
-        public void releaseDetails(long id, int garbageBytes, boolean isLastReference) {
-            outer.releaseDetails(id, garbageBytes, isLastReference);
-        }
-
-        @Override
-        public void readDetails(long id, int length, ByteWriter result) {
-            outer.readDetails(id, length, result);
-        }
-
-        @Override
-        public byte[] getCallerName() {
-            return outer.getCallerName();
-        }
-
-        @Override
-        public void emitEvent(ByteWriter event) {
-            outer.emitEvent(event);
-        }
-
-        @Override
-        public void emitAttachment(long key, ByteWriter content) {
-            outer.emitAttachment(key, content);
-        }
-    }
-
     private final ReceiptDescriber describer = new ReceiptDescriber();
     private final FormerResults formerResults = new FormerResults(describer);
     private final AcceptanceMarkers acceptanceMarkers = new AcceptanceMarkers();
     private final ResultStore results = new ResultStore();
     private final AppliedRequests appliedRequests = new AppliedRequests();
+    private final DerivedBookingIds derivedIds = new DerivedBookingIds();
     private final ByteWriter commandResult = new ByteWriter();
 
     /** Of the keyed command that was executed last. */
     private boolean shouldStoreResult;
 
+    private boolean isLongLived;
     private boolean isIdReused;
     private boolean isFormerResult;
     private KeyRetention retention = KeyRetention.GUARDED;
@@ -129,6 +76,11 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             throw new MalformedMessageException(
                     "expected segmentKey=%x and partMask=%x as the first key".formatted(homeKey, homeMask));
         }
+        Request.checkRange(
+                "mode",
+                getMode(array, offset),
+                0,
+                hasCommand(array, offset) ? KeyedCommand.DERIVED_SHARED_ID_LOOKUP : KeyedCommand.FORMER_TOKENS);
         if (hasCommand(array, offset)) {
             validateCommand(array, offset, contentOffset, end);
         } else {
@@ -147,9 +99,30 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (!isCommand || !isKeyed(array, offset)) {
             return delegate.getSinceVersion(array, offset, isCommand);
         }
+        int modeVersion =
+                getMode(array, offset) > KeyedCommand.DERIVED_LONG_LIVED ? FormatVersion.V8 : FormatVersion.V1;
         return hasCommand(array, offset)
-                ? delegate.getSinceVersion(array, getContentOffset(array, offset), true)
-                : FormatVersion.V1;
+                ? Math.max(modeVersion, delegate.getSinceVersion(array, getContentOffset(array, offset), true))
+                : modeVersion;
+    }
+
+    @Override
+    public boolean isInternal(byte[] array, int offset) {
+        return isKeyed(array, offset) && getMode(array, offset) >= KeyedCommand.DERIVED_LONG_LIVED;
+    }
+
+    @Override
+    public IdOrigin getIdOrigin(byte[] array, int offset) {
+        return isInternal(array, offset) ? IdOrigin.DERIVED : IdOrigin.CHOSEN;
+    }
+
+    @Override
+    public void describeExpiry(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        if (getOrigin(array, offset, context) == IdOrigin.DERIVED
+                && KeySettings.hasSecret(context.getSharedSegment())) {
+            BookingId id = DerivedBookingIds.computeId(array, offset, context.getSharedSegment());
+            result.writeLong(id.high()).writeLong(id.low());
+        }
     }
 
     @Override
@@ -188,8 +161,22 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         }
         int contentOffset = getContentOffset(array, offset);
         isIdReused = false;
+        isLongLived = isLongLived(array, offset, context);
         if (hasCommand(array, offset)) {
-            executeWrappedCommand(array, offset, new CommandContext(context), result);
+            if (hasDerivedBookingId(array, offset, context)) {
+                KeySettings.setSecretIfAbsent(
+                        context.getSharedSegment(),
+                        Envelope.getRequestIdHigh(array, contentOffset),
+                        Envelope.getRequestIdLow(array, contentOffset),
+                        context.getLogTime());
+            }
+            executeWrappedCommand(array, offset, createContext(array, offset, context), result);
+        } else if (hasMode(array, offset, KeyedCommand.FORMER_TOKENS, context)) {
+            if (getFingerprint(array, offset) != 0) {
+                KeySettings.markFormerTokens(context.getSharedSegment(), context.getLogTime());
+            }
+            result.writeBoolean(KeySettings.hasFormerTokens(context.getSharedSegment()));
+            shouldStoreResult = false;
         } else {
             result.writeBytes(array, contentOffset, offset + Envelope.getLength(array, offset) - contentOffset);
             shouldStoreResult = true;
@@ -206,6 +193,10 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             return delegate.answerWithoutGrowth(array, offset, context, result);
         }
         isIdReused = false;
+        if (hasMode(array, offset, KeyedCommand.FORMER_TOKENS, context)) {
+            result.writeBoolean(KeySettings.hasFormerTokens(context.getSharedSegment()));
+            return true;
+        }
         // A request that was applied under a timed id has a stored result.
         if (!hasCommand(array, offset) || DeduplicatingStateMachine.hasTimedRequestId(array, offset, context)) {
             return false;
@@ -213,7 +204,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (isSharedIdLookup(array, offset, context)) {
             return answerSharedIdLookup(array, offset, context, result);
         }
-        CommandContext commandContext = new CommandContext(context);
+        ExecutionContext commandContext = createContext(array, offset, context);
         if (usesKeyRecords(array, offset, context)) {
             return answerFromKeyRecords(array, offset, commandContext, result);
         }
@@ -227,8 +218,8 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     public boolean isSharedIdLookup(byte[] array, int offset, ExecutionContext context) {
         return Rules.forEntry(context).hasSharedIdLookups()
                 && isKeyed(array, offset)
-                && array[Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.LONG_LIVED_OFFSET]
-                        == KeyedCommand.SHARED_ID_LOOKUP;
+                && (getMode(array, offset) == KeyedCommand.SHARED_ID_LOOKUP
+                        || hasMode(array, offset, KeyedCommand.DERIVED_SHARED_ID_LOOKUP, context));
     }
 
     @Override
@@ -262,7 +253,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         return idOffset != NO_OFFSET
                 && (!TimedIds.isTimed(Bytes.getLong(array, idOffset))
                         || (isKeyed(array, offset)
-                                && getFlag(array, offset, KeyedCommand.LONG_LIVED_OFFSET)
+                                && getMode(array, offset) != 0
                                 && !TimedIds.isTimed(Envelope.getRequestIdHigh(array, offset))));
     }
 
@@ -286,7 +277,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (!shouldStoreResult) {
             return isIdReused ? ID_REUSED : NOT_STORED;
         }
-        return getFlag(array, offset, KeyedCommand.LONG_LIVED_OFFSET)
+        return isLongLived
                 ? Math.max(minRetentionEnd, logTime + retention.computeMillis(longLivedBytes))
                 : minRetentionEnd;
     }
@@ -324,9 +315,9 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     /** Finds each record of a request other than its keyed result: a used id, its booking id, or a former result. */
     private boolean answerSharedIdLookup(byte[] array, int keyedOffset, ExecutionContext outer, ByteWriter result) {
-        ExecutionContext context = new CommandContext(outer);
+        ExecutionContext context = createContext(array, keyedOffset, outer);
         int offset = getContentOffset(array, keyedOffset);
-        describer.wrap(array, offset);
+        describer.wrap(array, offset, context);
         if (leavesUsedId(array, keyedOffset, context) && isApplied(array, keyedOffset, context)) {
             return true;
         }
@@ -351,11 +342,17 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         if (!isBookingIdOfSale(array, keyedOffset)) {
             return false;
         }
+        IdOrigin origin = getOrigin(array, keyedOffset, context);
         // The booking id is used. That shows this request, unless other sales account for it on every departure.
         return !describer.isIdUsedOnlyByOtherSales(
-                results.findResult(outer.getSharedSegment(), array, keyedOffset, outer.getLogTime()),
+                results.findResult(outer.getSharedSegment(), array, keyedOffset, origin, outer.getLogTime()),
                 appliedRequests.findOtherSaleMask(
-                        context, command.keyCount, command.idHigh, command.idLow, getFingerprint(array, keyedOffset)),
+                        context,
+                        command.keyCount,
+                        Envelope.getRequestIdHigh(array, keyedOffset),
+                        Envelope.getRequestIdLow(array, keyedOffset),
+                        origin,
+                        getFingerprint(array, keyedOffset)),
                 context);
     }
 
@@ -364,7 +361,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
      */
     private boolean answerFromKeyRecords(byte[] array, int keyedOffset, ExecutionContext context, ByteWriter result) {
         int offset = getContentOffset(array, keyedOffset);
-        describer.wrap(array, offset);
+        describer.wrap(array, offset, context);
         KeyUse keyUse = findKeyUse(array, keyedOffset, context);
         isIdReused = isRefusedByKeyUse(keyUse, array, keyedOffset, context);
         if (isIdReused) {
@@ -392,17 +389,58 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     /** Returns whether the caller chose the request id, and may repeat it at any later time. */
     private static boolean hasOpaqueKey(byte[] array, int keyedOffset, ExecutionContext context) {
-        return getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET)
+        return isLongLived(array, keyedOffset, context)
                 && !DeduplicatingStateMachine.hasTimedRequestId(array, keyedOffset, context);
     }
 
     private KeyUse findKeyUse(byte[] array, int keyedOffset, ExecutionContext context) {
-        return appliedRequests.findKeyUse(
-                context,
-                describer.getRequest().keyCount,
-                Envelope.getRequestIdHigh(array, keyedOffset),
-                ScopedRequestIds.computeIdLow(array, keyedOffset, context),
-                getFingerprint(array, keyedOffset));
+        return findKeyUse(array, keyedOffset, getOrigin(array, keyedOffset, context), context);
+    }
+
+    /** Considers the records that a request of {@code recordOrigin} finds. */
+    private KeyUse findKeyUse(byte[] array, int keyedOffset, IdOrigin recordOrigin, ExecutionContext context) {
+        int keyCount = describer.getRequest().keyCount;
+        long idHigh = Envelope.getRequestIdHigh(array, keyedOffset);
+        long fingerprint = getFingerprint(array, keyedOffset);
+        KeyUse use = appliedRequests.findKeyUse(
+                context, keyCount, idHigh, computeIdLow(array, keyedOffset, context), recordOrigin, fingerprint);
+        if (!ScopedRequestIds.hasFormerRetailerId(getOrigin(array, keyedOffset, context), context)) {
+            return use;
+        }
+        long formerIdLow = ScopedRequestIds.computeRetailerIdLow(array, keyedOffset, context.getCallerName());
+        return use.combineWith(
+                appliedRequests.findKeyUse(context, keyCount, idHigh, formerIdLow, IdOrigin.UNKNOWN, fingerprint));
+    }
+
+    private IdOrigin getOrigin(byte[] array, int keyedOffset, ExecutionContext context) {
+        return DeduplicatingStateMachine.getIdOrigin(this, array, keyedOffset, context);
+    }
+
+    private long computeIdLow(byte[] array, int keyedOffset, ExecutionContext context) {
+        return ScopedRequestIds.computeIdLow(array, keyedOffset, getOrigin(array, keyedOffset, context), context);
+    }
+
+    private boolean hasDerivedBookingId(byte[] array, int keyedOffset, ExecutionContext context) {
+        return getOrigin(array, keyedOffset, context) == IdOrigin.DERIVED && isBookingIdOfSale(array, keyedOffset);
+    }
+
+    private ExecutionContext createContext(byte[] array, int keyedOffset, ExecutionContext outer) {
+        ExecutionContext context = new WrappedCommandContext(outer, null);
+        return hasDerivedBookingId(array, keyedOffset, outer) && !keepsFormerBookingId(array, keyedOffset, context)
+                ? new WrappedCommandContext(
+                        outer, DerivedBookingIds.computeId(array, keyedOffset, outer.getSharedSegment()))
+                : context;
+    }
+
+    /** A sale from before format version 8 must be refused by its booking id. Under a timed key it still has its result. */
+    private boolean keepsFormerBookingId(byte[] array, int keyedOffset, ExecutionContext context) {
+        if (DeduplicatingStateMachine.hasTimedRequestId(array, keyedOffset, context)) {
+            return false;
+        }
+        describer.wrap(array, getContentOffset(array, keyedOffset), context);
+        return findKeyUse(array, keyedOffset, context) == KeyUse.SAME_REQUEST
+                ? findKeyUse(array, keyedOffset, IdOrigin.UNKNOWN, context) == KeyUse.SAME_REQUEST
+                : derivedIds.isFormerIdUsed(array, keyedOffset, context, describer.getRequest().keyCount);
     }
 
     /** An applied request gets the rejection that its booking id, version or status causes, and is refused without one. */
@@ -415,11 +453,12 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                         array, getContentOffset(array, keyedOffset), context, new ByteWriter());
     }
 
-    private boolean isBookingIdOfSale(byte[] array, int keyedOffset) {
-        Request command = describer.getRequest();
-        return isSale(command)
-                && command.idHigh == Envelope.getRequestIdHigh(array, keyedOffset)
-                && command.idLow == Envelope.getRequestIdLow(array, keyedOffset);
+    /** Returns whether the command is a sale that states its request id as its booking id. */
+    private static boolean isBookingIdOfSale(byte[] array, int keyedOffset) {
+        int idOffset = findNewBookingId(array, keyedOffset);
+        return idOffset != NO_OFFSET
+                && Bytes.getLong(array, idOffset) == Envelope.getRequestIdHigh(array, keyedOffset)
+                && Bytes.getLong(array, idOffset + Long.BYTES) == Envelope.getRequestIdLow(array, keyedOffset);
     }
 
     /** The empty result of a probe asks for the command with its details. */
@@ -429,7 +468,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             return former != null;
         }
         int offset = getContentOffset(array, keyedOffset);
-        boolean hasReceipt = describer.wrap(array, offset);
+        boolean hasReceipt = describer.wrap(array, offset, context);
         if (!formerResults.canAnswer(array, offset, context, former)) {
             return false;
         }
@@ -506,7 +545,8 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                     context,
                     command.keyCount,
                     Envelope.getRequestIdHigh(array, keyedOffset),
-                    ScopedRequestIds.computeIdLow(array, keyedOffset, context),
+                    computeIdLow(array, keyedOffset, context),
+                    getOrigin(array, keyedOffset, context),
                     getFingerprint(array, keyedOffset),
                     isBookingIdOfSale(array, keyedOffset));
         }
@@ -516,7 +556,8 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                     context,
                     command.keyCount,
                     computeHashHigh(array, keyedOffset),
-                    ScopedRequestIds.computeIdLow(array, keyedOffset, context),
+                    computeIdLow(array, keyedOffset, context),
+                    getOrigin(array, keyedOffset, context),
                     command.opcode == Opcode.EXTEND);
         }
         return !isIdReused;
@@ -524,7 +565,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     private boolean leavesUsedId(byte[] array, int keyedOffset, ExecutionContext context) {
         return Rules.forEntry(context).recordsUnguardedRequests()
-                && getFlag(array, keyedOffset, KeyedCommand.LONG_LIVED_OFFSET)
+                && isLongLived(array, keyedOffset, context)
                 && KeyRetention.select(describer.getRequest(), true).isUnguarded();
     }
 
@@ -533,7 +574,8 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                 context,
                 describer.getRequest().keyCount,
                 computeHashHigh(array, keyedOffset),
-                ScopedRequestIds.computeIdLow(array, keyedOffset, context));
+                computeIdLow(array, keyedOffset, context),
+                getOrigin(array, keyedOffset, context));
     }
 
     private long computeHashHigh(byte[] array, int keyedOffset) {
@@ -543,7 +585,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     private void executeWrappedCommand(byte[] array, int keyedOffset, ExecutionContext context, ByteWriter result) {
         int offset = getContentOffset(array, keyedOffset);
-        boolean hasReceipt = describer.wrap(array, offset);
+        boolean hasReceipt = describer.wrap(array, offset, context);
         if (!resolveCommand(array, keyedOffset, context)) {
             shouldStoreResult = false;
             if (isIdReused) {
@@ -571,7 +613,9 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
             }
             receipt.write(
                     result.writeBoolean(true),
-                    DeduplicatingStateMachine.hasTimedRequestId(array, keyedOffset, context));
+                    // A compact receipt omits the booking id, so it needs one that the sender knows.
+                    DeduplicatingStateMachine.hasTimedRequestId(array, keyedOffset, context)
+                            && !hasDerivedBookingId(array, keyedOffset, context));
             if (rules.marksUnprivilegedReceipts() && !delegate.isAdministrative(array, offset)) {
                 result.writeByte(UNPRIVILEGED_MARKER);
             }
@@ -593,11 +637,20 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     }
 
     private static boolean hasCommand(byte[] array, int offset) {
-        return getFlag(array, offset, KeyedCommand.HAS_COMMAND_OFFSET);
+        return array[Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.HAS_COMMAND_OFFSET] != 0;
     }
 
-    private static boolean getFlag(byte[] array, int offset, int flagOffset) {
-        return array[Envelope.getCommandBodyOffset(array, offset) + flagOffset] != 0;
+    private static int getMode(byte[] array, int offset) {
+        return Byte.toUnsignedInt(array[Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.MODE_OFFSET]);
+    }
+
+    /** Tests for one of the modes of format version 8. */
+    private static boolean hasMode(byte[] array, int offset, byte mode, ExecutionContext context) {
+        return getMode(array, offset) == mode && EngineRules.forEntry(context).hasIdOrigins();
+    }
+
+    private static boolean isLongLived(byte[] array, int offset, ExecutionContext context) {
+        return getMode(array, offset) != 0 && !hasMode(array, offset, KeyedCommand.DERIVED_SHORT_LIVED, context);
     }
 
     private static int getContentOffset(byte[] array, int offset) {

@@ -34,8 +34,9 @@ final class ReceiptDescriber {
     private final ByteWriter definition = new ByteWriter();
 
     /** Selects a command, and returns whether its result is a receipt. */
-    boolean wrap(byte[] array, int offset) {
+    boolean wrap(byte[] array, int offset, ExecutionContext context) {
         request.parse(array, offset, true);
+        WrappedCommandContext.applyBookingId(context, request);
         return request.getInnerHandler().hasReceipt();
     }
 

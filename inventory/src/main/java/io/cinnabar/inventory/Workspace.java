@@ -33,6 +33,7 @@ final class Workspace {
 
     void begin(byte[] array, int offset, boolean isCommand, ExecutionContext context) {
         request.parse(array, offset, isCommand);
+        WrappedCommandContext.applyBookingId(context, request);
         departures.bind(context, request.keyCount);
         rejectedLineIndex = Rejection.NO_LINE;
     }

@@ -36,6 +36,15 @@ public final class CallerNames {
         return offset == 0 ? 0 : offset + 1;
     }
 
+    /** Returns a hash of the token's name. It is part of the state format, so it cannot change. */
+    public static long hashTokenName(byte[] caller) {
+        long hash = 0;
+        for (int offset = getNameOffset(caller); offset < caller.length; offset++) {
+            hash = Hashes.hashId(hash, caller[offset]);
+        }
+        return hash;
+    }
+
     /** Requires a retailer. */
     public static int getMaxHeldSeats(byte[] caller) {
         return Integer.parseInt(new String(caller, 1, getNameOffset(caller) - 2, StandardCharsets.US_ASCII));

@@ -69,6 +69,11 @@ public final class Envelope {
         return Bytes.getLong(array, getKeysEnd(array, offset) + Long.BYTES);
     }
 
+    public static void setRequestId(byte[] array, int offset, long requestIdHigh, long requestIdLow) {
+        Bytes.putLong(array, getKeysEnd(array, offset), requestIdHigh);
+        Bytes.putLong(array, getKeysEnd(array, offset) + Long.BYTES, requestIdLow);
+    }
+
     public static long getDeadline(byte[] array, int offset) {
         return Bytes.getLong(array, getKeysEnd(array, offset) + REQUEST_ID_BYTES);
     }

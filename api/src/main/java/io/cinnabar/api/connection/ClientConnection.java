@@ -4,6 +4,7 @@ import io.cinnabar.client.transport.FramedConnection;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
@@ -27,7 +28,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -242,13 +245,44 @@ final class ClientConnection extends FramedConnection {
         supervisor.getActiveClientMeter().recordRequest(lastRequestNanos, nowNanos);
         lastRequestNanos = nowNanos;
         int count = RequestValidator.countEnvelopes(envelopes, isCommand);
-        if (!sender.authenticator().tryAdmitRequests(sender.tokenName(), count)) {
+        int burstCount = sender.authenticator().getBurstCount(sender.tokenName());
+        if (isCommand && count > burstCount) {
+            refuseExcessCommands(frameId, burstCount, count);
+        } else if (!sender.authenticator().tryAdmitRequests(sender.tokenName(), Math.min(count, burstCount))) {
             sendOverloaded(frameId);
-            return;
+        } else if (count > burstCount) {
+            submitRequests(frameId, false, selectFirst(envelopes, burstCount), burstCount, count - burstCount, sender);
+        } else {
+            submitRequests(frameId, isCommand, envelopes, count, 0, sender);
         }
-        List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelopes, isCommand, sender.role());
+    }
+
+    /** The index of the first refused command tells the client how many a frame may have. */
+    private void refuseExcessCommands(int frameId, int burstCount, int count) {
+        String message = "the frame exceeds the token's rate=%d; lower maxBatchCount".formatted(burstCount);
+        sendInvalid(
+                frameId,
+                IntStream.range(burstCount, count)
+                        .mapToObj(index -> new InvalidRequest(index, Refusal.OVERLOADED, message))
+                        .toList());
+    }
+
+    private static byte[] selectFirst(byte[] envelopes, int count) {
+        int length = 0;
+        for (int index = 0; index < count; index++) {
+            length += Envelope.getLength(envelopes, length);
+        }
+        return Arrays.copyOf(envelopes, length);
+    }
+
+    /** {@code skippedCount} reads follow those in {@code envelopes}. They get an empty result, so the client sends them again. */
+    private void submitRequests(
+            int frameId, boolean isCommand, byte[] envelopes, int count, int skippedCount, Session sender) {
+        List<InvalidRequest> invalidRequests =
+                validator.findInvalidRequests(envelopes, isCommand, sender.role(), sender.tokenName());
         if (invalidRequests.isEmpty()) {
             Response response = beginResponse(frameId, isCommand, count, envelopes.length);
+            response.skippedCount = skippedCount;
             context.handler()
                     .submit(new RequestBatch(
                             isCommand,
@@ -376,6 +410,7 @@ final class ClientConnection extends FramedConnection {
         private final int count;
         private final int byteCount;
         private final long earlierCost;
+        private int skippedCount;
 
         Response(int frameId, boolean isCommand, int count, int byteCount) {
             this.frameId = frameId;
@@ -414,7 +449,16 @@ final class ClientConnection extends FramedConnection {
             payload.writeLong(context.handler().getLogTime());
             supervisor
                     .getResultQueue()
-                    .postResults(isCommand, count, results, payload, filled -> write(FrameType.RESULTS, filled));
+                    .postResults(
+                            isCommand,
+                            count,
+                            results,
+                            payload,
+                            filled -> write(
+                                    FrameType.RESULTS,
+                                    skippedCount == 0
+                                            ? filled
+                                            : filled.writeBytes(new byte[skippedCount * Integer.BYTES])));
         }
 
         @Override

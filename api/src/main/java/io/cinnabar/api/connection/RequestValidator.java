@@ -2,6 +2,7 @@ package io.cinnabar.api.connection;
 
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.Refusal;
@@ -55,10 +56,15 @@ public final class RequestValidator {
     }
 
     /** Checks each envelope of a payload that {@link #countEnvelopes} accepts. An empty list means all are valid. */
-    public List<InvalidRequest> findInvalidRequests(byte[] envelopes, boolean isCommand, Role role) {
+    public List<InvalidRequest> findInvalidRequests(byte[] envelopes, boolean isCommand, Role role, String callerName) {
         List<InvalidRequest> invalidRequests = List.of();
         for (int index = 0, offset = 0; offset < envelopes.length; index++) {
             InvalidRequest invalid = checkRequest(envelopes, offset, index, isCommand, role);
+            if (invalid == null && isCommand) {
+                invalid = stateMachine.isInternal(envelopes, offset)
+                        ? new InvalidRequest(index, Refusal.FORBIDDEN, "only a replica may submit this command")
+                        : checkMemory(envelopes, offset, index, callerName);
+            }
             if (invalid != null) {
                 invalidRequests = invalidRequests.isEmpty() ? new ArrayList<>() : invalidRequests;
                 invalidRequests.add(invalid);
@@ -66,6 +72,12 @@ public final class RequestValidator {
             offset += Envelope.getLength(envelopes, offset);
         }
         return invalidRequests;
+    }
+
+    /** Checks an envelope that this replica has encoded for a caller whose role it has checked. Returns null if it is valid. */
+    public @Nullable InvalidRequest checkOwnRequest(byte[] envelope, boolean isCommand, String callerName) {
+        InvalidRequest invalid = checkRequest(envelope, 0, 0, isCommand, Role.ADMIN);
+        return invalid == null && isCommand ? checkMemory(envelope, 0, 0, callerName) : invalid;
     }
 
     /** Returns whether a full disk would refuse a valid command, and with it its whole batch. */
@@ -137,14 +149,25 @@ public final class RequestValidator {
                 return createForbidden(index, role, requiredRole);
             }
         }
+        return null;
+    }
+
+    private @Nullable InvalidRequest checkMemory(byte[] envelopes, int offset, int index, String callerName) {
         MemoryPressure pressure = handler.getMemoryPressure(envelopes, offset);
-        return pressure.admitsCommand(stateMachine, envelopes, offset)
+        if (!pressure.admitsCommand(stateMachine, envelopes, offset)) {
+            return new InvalidRequest(
+                    index,
+                    Refusal.MEMORY_FULL,
+                    pressure == MemoryPressure.OPAQUE_IDS_FULL
+                            ? "the memory for opaque ids is full; sell under a timed id or key, such as BookingId.createTimed() or Idempotency-Key: cinnabar-until-SECONDS-TEXT"
+                            : "the state is at its memory limit; retire departures or raise state-memory-bytes");
+        }
+        return !CallerNames.isRetailer(callerName)
+                        || handler.getRetailerPressure(callerName).admitsCommand(stateMachine, envelopes, offset)
                 ? null
                 : new InvalidRequest(
                         index,
                         Refusal.MEMORY_FULL,
-                        pressure == MemoryPressure.OPAQUE_IDS_FULL
-                                ? "the memory for opaque ids is full; sell under a timed id or key, such as BookingId.createTimed() or Idempotency-Key: cinnabar-until-SECONDS-TEXT"
-                                : "the state is at its memory limit; retire departures or raise state-memory-bytes");
+                        "this retailer's stored results exceed its share of the memory until some expire; use timed keys with a shorter lifetime");
     }
 }

@@ -17,7 +17,6 @@ import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.InvalidRequest;
-import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.replica.request.RefusalTimer;
 import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.replica.request.RequestHandler;
@@ -58,6 +57,9 @@ final class BatchingSubmitter {
                 ResultCode code = ResultCode.read(result);
                 if (memoryRefusal != null && code == ResultCode.DEADLINE_EXCEEDED) {
                     throw new ProblemException(ProblemType.MEMORY_FULL, memoryRefusal);
+                }
+                if (code == ResultCode.ID_EXPIRED && operation instanceof DerivedIdSubmitter.Attempt<?> attempt) {
+                    attempt.decodeExpiry(result);
                 }
                 checkExecuted(code);
                 value = operation.decodeResult(result);
@@ -156,15 +158,12 @@ final class BatchingSubmitter {
         boolean isCommand = call.operation().isCommand();
         byte[] encoded = encodeEnvelope(call.operation(), requestId, deadline);
         byte[] envelope = isCommand ? encoded : RetailReads.restrictReads(encoded, call.tokenName());
-        List<InvalidRequest> invalidRequests = validator.findInvalidRequests(envelope, isCommand, Role.ADMIN);
-        boolean isMemoryFull =
-                !invalidRequests.isEmpty() && invalidRequests.getFirst().refusal() == Refusal.MEMORY_FULL;
-        String memoryRefusal = isMemoryFull ? invalidRequests.getFirst().message() : null;
-        if (isMemoryFull) {
+        InvalidRequest invalid = validator.checkOwnRequest(envelope, isCommand, call.tokenName());
+        String memoryRefusal = invalid != null && invalid.refusal() == Refusal.MEMORY_FULL ? invalid.message() : null;
+        if (memoryRefusal != null) {
             // A repeated command still gets its answer.
             Envelope.setDeadline(envelope, 0, Deadlines.toLookup(deadline));
-        } else if (!invalidRequests.isEmpty()) {
-            InvalidRequest invalid = invalidRequests.getFirst();
+        } else if (invalid != null) {
             call.future()
                     .completeExceptionally(
                             invalid.refusal() == Refusal.MALFORMED

@@ -18,11 +18,11 @@ import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Limits;
+import io.cinnabar.protocol.inventory.LineNumbers;
 import io.cinnabar.protocol.inventory.LineSeat;
 import io.cinnabar.protocol.wire.Role;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -79,7 +79,7 @@ final class BookingEndpoints {
         Command.BookingUpdate toCommand(BookingReference reference) {
             if (seats == null) {
                 return new Command.Cancel(
-                        reference, requireVersion(expectedVersion), Set.copyOf(getLineNumbers(lineNumbers)));
+                        reference, requireVersion(expectedVersion), LineNumbers.copyToSet(getLineNumbers(lineNumbers)));
             }
             if (lineNumbers != null) {
                 throw new IllegalArgumentException("seats and line_numbers exclude each other");
@@ -131,7 +131,7 @@ final class BookingEndpoints {
             return new Command.ExchangeForHold(
                     reference,
                     requireVersion(expectedVersion),
-                    Set.copyOf(removeLineNumbers),
+                    LineNumbers.copyToSet(removeLineNumbers),
                     BookingReference.parse(hold),
                     expectedHoldVersion,
                     details);
@@ -216,7 +216,7 @@ final class BookingEndpoints {
                 request -> keys.runWithKey(
                         request,
                         inventory,
-                        List::of,
+                        () -> new KeyedBooking(List.of(), parseReference(request)),
                         List.of(),
                         (target, requestId) -> command.run(target, request, requestId)));
     }
@@ -229,19 +229,19 @@ final class BookingEndpoints {
                 request -> keys.runWithKey(
                         request,
                         inventory,
-                        () -> listSaleDepartures(request.parseBody(bodyType)),
+                        () -> describeSale(request.parseBody(bodyType)),
                         List.of(),
                         (target, requestId) -> sale.run(target, request, requestId)));
     }
 
-    /** Returns the departures on which the booking id is derived from the key. */
-    private static List<DepartureId> listSaleDepartures(SaleBody body) {
-        return body.id() != null
-                ? List.of()
-                : body.lines().stream()
+    private static KeyedBooking describeSale(SaleBody body) {
+        String id = body.id();
+        return KeyedBooking.forSale(
+                id == null ? null : BookingId.parse(id),
+                body.lines().stream()
                         .map(line -> new DepartureId(line.train(), line.date()))
                         .distinct()
-                        .toList();
+                        .toList());
     }
 
     private <B> Route createUpdateRoute(
@@ -278,13 +278,17 @@ final class BookingEndpoints {
                 return toCreatedResponse(result);
             }
             if (ProblemException.hasType(failure, ProblemType.KEY_EXPIRED)) {
-                throw new ProblemException(
-                        ProblemType.KEY_EXPIRED,
-                        "the timed key or id is outside its window; an earlier attempt may have created the booking with id="
-                                + id);
+                throw createExpiryProblem(id);
             }
             throw failure instanceof CompletionException wrapped ? wrapped : new CompletionException(failure);
         });
+    }
+
+    static ProblemException createExpiryProblem(BookingId id) {
+        return new ProblemException(
+                ProblemType.KEY_EXPIRED,
+                "the timed key or id is outside its window; an earlier attempt may have created the booking with id="
+                        + id);
     }
 
     private static CompletableFuture<Response> exchangeLines(
@@ -307,7 +311,7 @@ final class BookingEndpoints {
         return toResponse(inventory.amend(
                 parseReference(request),
                 requireVersion(body.expectedVersion()),
-                Set.copyOf(requireNonNullElse(body.removeLineNumbers(), List.of())),
+                LineNumbers.copyToSet(requireNonNullElse(body.removeLineNumbers(), List.of())),
                 lines,
                 body.details(),
                 requestId));
@@ -352,7 +356,7 @@ final class BookingEndpoints {
         return BookingReference.parse(request.pathParameters().getFirst());
     }
 
-    /** The default id follows from the key, so even a retry after the key has expired cannot book twice. */
+    /** The default id follows from the key, so even a late retry cannot book twice. The state replaces one that others can compute. */
     private static BookingId getBookingId(@Nullable String id, UUID requestId) {
         return id == null ? BookingId.from(requestId) : BookingId.parse(id);
     }

@@ -31,7 +31,7 @@ final class FormerIdSubmitter implements OperationSubmitter {
             int offset = writer.getLength();
             attempt.encode(writer, requestIdHigh, requestIdLow, Deadlines.toLookup(deadline));
             byte[] array = writer.getArray();
-            array[Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.LONG_LIVED_OFFSET] =
+            array[Envelope.getCommandBodyOffset(array, offset) + KeyedCommand.MODE_OFFSET] =
                     KeyedCommand.SHARED_ID_LOOKUP;
         }
 

@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class HttpApi implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
     private static final Duration PING_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration PUBLICATION_INTERVAL = Duration.ofMillis(250);
 
     private final HttpServer server;
     private final List<Route> routes = new ArrayList<>();
@@ -63,7 +64,9 @@ public final class HttpApi implements AutoCloseable {
             NamedInventory inventory =
                     new NamedInventory(submitter, cacheBytes, moveToDefinitionLoops(scheduler, server));
             NamedInventory readInventory = new NamedInventory(submitter, cacheBytes, scheduler);
-            IdempotencyKeys keys = new IdempotencyKeys(submitter, security.hasFormerTokens());
+            FormerTokens formerTokens = new FormerTokens(submitter, monitor.getHandler(), security);
+            IdempotencyKeys keys =
+                    new IdempotencyKeys(submitter, monitor.getHandler()::getClusterVersion, formerTokens::readFlag);
             ReplicaMetrics metrics = new ReplicaMetrics(monitor);
             metrics.registerCounter(
                     "log_events_dropped_total", "Log events that standard error did not take.", droppedLogEventCount);
@@ -97,6 +100,9 @@ public final class HttpApi implements AutoCloseable {
                             route == null ? "none" : route.method(), route == null ? "none" : route.path(), status));
             LOGGER.info("serving HTTP on address={}", listenAddress.resolveHttpAddress());
             server.runPeriodically(monitor::pingPeers, PING_INTERVAL);
+            if (feed != null && security.hasFormerTokens()) {
+                server.runPeriodically(formerTokens::publishFlag, PUBLICATION_INTERVAL);
+            }
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;

@@ -61,10 +61,11 @@ final class StoredKeys {
         });
     }
 
-    /** Returns whether {@code failure} of a lookup means that it found nothing. */
+    /** Returns whether {@code failure} of a lookup means that it found nothing. An expired key has no record in any scope. */
     static boolean isLookupMiss(Throwable failure) {
         return ProblemException.hasType(failure, ProblemType.DEADLINE_EXCEEDED)
-                || ProblemException.hasType(failure, ProblemType.MEMORY_FULL);
+                || ProblemException.hasType(failure, ProblemType.MEMORY_FULL)
+                || ProblemException.hasType(failure, ProblemType.KEY_EXPIRED);
     }
 
     /** Binds {@code requestId} to {@code commands}, or fails with {@link ProblemType#IDEMPOTENCY_KEY_REUSED}. */
@@ -77,7 +78,7 @@ final class StoredKeys {
     }
 
     /** A rejection is the only result that a front end can store by itself. No caller sees this one. */
-    private static KeyedCommand<?> createPlaceholder(int fingerprint) {
+    static KeyedCommand<?> createPlaceholder(int fingerprint) {
         return KeyedCommand.Request.forDeparture(fingerprint, true)
                 .createRejection(new Rejection(Rejection.Cause.DEPARTURE_NOT_FOUND, Rejection.NO_LINE, null, 0), "");
     }

@@ -65,7 +65,7 @@ final class AccessPolicy {
 
     /** Returns the request's caller, or throws {@link ProblemException}. {@code cache} is confined to the calling thread. */
     Caller authorize(Route route, HttpHeaders headers, TokenCache cache) {
-        String token = security.isTlsEnabled() || security.hasFormerTokens() ? parseToken(headers) : "";
+        String token = parseToken(headers);
         if (!security.isTlsEnabled()) {
             checkOrigin(headers);
         }

@@ -5,7 +5,7 @@ import io.cinnabar.protocol.wire.Role;
 /**
  * The sender of a request. Its string form omits the token.
  *
- * @param token empty on a cluster that never had tokens, and on a route that needs none
+ * @param token as it was sent, which a cluster without TLS does not check; empty on a route that needs none
  * @param tokenName as in {@link io.cinnabar.protocol.CallerNames}; empty unless tokens are checked
  */
 public record Caller(String token, String tokenName, Role role) {

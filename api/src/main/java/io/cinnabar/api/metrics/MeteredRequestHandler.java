@@ -108,6 +108,11 @@ public final class MeteredRequestHandler implements RequestHandler {
     }
 
     @Override
+    public MemoryPressure getRetailerPressure(String callerName) {
+        return delegate.getRetailerPressure(callerName);
+    }
+
+    @Override
     public int getClusterVersion() {
         return delegate.getClusterVersion();
     }

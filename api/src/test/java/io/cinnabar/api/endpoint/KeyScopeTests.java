@@ -29,6 +29,7 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.transport.security.TokenFormat;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -45,6 +46,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Late retries under a key whose request id has changed, on an inventory with a controlled log time. */
@@ -62,7 +64,8 @@ class KeyScopeTests implements OperationSubmitter {
 
     private final SynchronousEngine engine = new SynchronousEngine(InventoryStateMachine.create());
     private final NamedInventory inventory = new NamedInventory(this, NamedInventory.DEFAULT_CACHE_CAPACITY);
-    private final IdempotencyKeys keys = new IdempotencyKeys(this, false);
+    private final IdempotencyKeys keys =
+            new IdempotencyKeys(this, () -> FormatVersion.CURRENT, _ -> CompletableFuture.completedFuture(false));
     private long logTime = 1_800_000_000_000L;
 
     @BeforeEach
@@ -195,7 +198,9 @@ class KeyScopeTests implements OperationSubmitter {
     @ParameterizedTest
     @ValueSource(strings = {KEY, RANDOM_UUID_KEY, TIME_UUID_KEY})
     void aLateRetryFindsTheUsedIdOfItsFormerRequestId(String key) throws Exception {
+        engine.setFormatVersion(FormatVersion.V7);
         inventory.operate(CLOSING, hashAsSent(key)).join().requireValue();
+        engine.setFormatVersion(FormatVersion.CURRENT);
         execute(OPENING, null);
         advanceDays(32);
         assertThatThrownBy(() -> closeSales(FIRST_TOKEN, key)).hasMessageEndingWith("idempotency-key-reused");
@@ -225,15 +230,33 @@ class KeyScopeTests implements OperationSubmitter {
     @Test
     void aLateLoadIsRefusedIfOnlyALaterItemHasAUsedId() throws Exception {
         List<Command.LoadDeparture> items = List.of(createLoad(DEPARTURE, "1"), createLoad(OTHER_DEPARTURE, "1"));
+        engine.setFormatVersion(FormatVersion.V7);
         inventory
                 .operate(items.get(1), IdempotencyKeys.deriveItemId(hashAsSent(KEY), 1))
                 .join()
                 .requireValue();
+        engine.setFormatVersion(FormatVersion.CURRENT);
         advanceDays(32);
         assertThatThrownBy(
                         () -> runWithKey(FIRST_TOKEN, KEY, items, (target, id) -> target.operate(items.getFirst(), id)))
                 .hasMessageEndingWith("idempotency-key-reused");
         runWithKey(FIRST_TOKEN, "unused", items, (target, id) -> target.operate(items.getFirst(), id));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, '', order", "8, '', order", "7, v2.first.~, order", "8, v2.first.~, order", "8, v2.first.~, a\\b"})
+    void anExpiredKeyNamesItsBookingInAnyScope(int formatVersion, String firstToken, String text) {
+        String key = "cinnabar-until-%d-%s".formatted(logTime / 1000 + 60, text);
+        engine.setFormatVersion(formatVersion);
+        NamedReceipt receipt = buySeats(firstToken, key, 1);
+        engine.setFormatVersion(FormatVersion.CURRENT);
+        advanceDays(1);
+
+        assertThatThrownBy(() -> buySeats(FIRST_TOKEN, key, 1))
+                .cause()
+                .isInstanceOfSatisfying(
+                        ProblemException.class,
+                        refusal -> assertThat(refusal.getProblem().detail()).endsWith("id=" + receipt.id()));
     }
 
     @Override
@@ -254,7 +277,13 @@ class KeyScopeTests implements OperationSubmitter {
                 CompletableFuture.failedFuture(new ProblemException(ProblemType.IDEMPOTENCY_KEY_REUSED));
             case DEADLINE_EXCEEDED ->
                 CompletableFuture.failedFuture(new ProblemException(ProblemType.DEADLINE_EXCEEDED));
-            case DEADLINE_TOO_FAR, ID_EXPIRED, RESULT_STORE_FULL -> throw new AssertionError("unexpected result code");
+            case ID_EXPIRED -> {
+                if (operation instanceof DerivedIdSubmitter.Attempt<?> attempt) {
+                    attempt.decodeExpiry(reader);
+                }
+                yield CompletableFuture.failedFuture(new ProblemException(ProblemType.KEY_EXPIRED));
+            }
+            case DEADLINE_TOO_FAR, RESULT_STORE_FULL -> throw new AssertionError("unexpected result code");
         };
     }
 
@@ -284,7 +313,7 @@ class KeyScopeTests implements OperationSubmitter {
                 List.of(),
                 Map.of(),
                 new DefaultHttpHeaders().add(Request.IDEMPOTENCY_KEY_HEADER, key),
-                new Caller(token, "", Role.ADMIN),
+                new Caller(token, TokenFormat.findTokenName(token), Role.ADMIN),
                 new byte[0],
                 null,
                 Runnable::run);
@@ -292,7 +321,7 @@ class KeyScopeTests implements OperationSubmitter {
         keys.runWithKey(
                         request,
                         inventory,
-                        () -> List.of(DEPARTURE),
+                        () -> KeyedBooking.forSale(null, List.of(DEPARTURE)),
                         items,
                         (target, id) -> call.apply(target, id).thenApply(result -> {
                             value.set(Results.requireAccepted(result));

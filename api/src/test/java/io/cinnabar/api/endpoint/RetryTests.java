@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.api.connection.RequestValidator;
 import io.cinnabar.api.http.Response;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
@@ -42,7 +43,8 @@ class RetryTests {
 
     @Test
     void aKeyIsRefusedOnlyWhileItsRequestIsInProgress() {
-        IdempotencyKeys keys = new IdempotencyKeys(submitter::submit, false);
+        IdempotencyKeys keys = new IdempotencyKeys(
+                submitter::submit, () -> FormatVersion.CURRENT, _ -> CompletableFuture.completedFuture(false));
         UUID requestId = UUID.randomUUID();
         CompletableFuture<Response> first = new CompletableFuture<>();
         keys.runExclusively(requestId, () -> first);

@@ -10,11 +10,13 @@ import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.TimedIds;
+import java.util.Map;
 
 /**
  * Stores each command's result under its first key and request id until the command's
@@ -28,6 +30,9 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     private static final int CAPACITY_BYTES = 512 << 20;
     private static final int FULL_IMAGE_CAPACITY_BYTES = 128 << 20;
     private static final int RESERVE_DIVISOR = 16;
+
+    /** No retailer is refused before a partition's results take this fraction of its capacity. */
+    private static final int RETAILER_DIVISOR = 8;
 
     private final ResultPolicy policy;
     private final int capacityBytes;
@@ -87,7 +92,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         if (record != Image.NULL && !isIgnoredByLookup(array, offset, record, context)) {
             answerRetry(array, offset, record, context, result);
         } else if (hasIdOutsideWindow(array, offset, context)) {
-            result.writeEnum(ResultCode.ID_EXPIRED);
+            policy.describeExpiry(array, offset, context, result.writeEnum(ResultCode.ID_EXPIRED));
         } else if (Deadlines.isLookup(field)) {
             int codeOffset = result.getLength();
             if (!delegate.answerWithoutGrowth(array, offset, context, result.writeEnum(ResultCode.EXECUTED))) {
@@ -125,6 +130,11 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     }
 
     @Override
+    public Map<Long, Long> measureRetailerBytes(Segment segment, long logTime) {
+        return RetailerLedger.sumBytes(segment, logTime);
+    }
+
+    @Override
     public void buildSharedIndexes(Segment segment, long logTime) {
         if (segment.getRoot() != Image.NULL) {
             results.buildIndex(segment, logTime);
@@ -135,6 +145,11 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     public static boolean hasTimedRequestId(byte[] array, int offset, ExecutionContext context) {
         return TimedIds.isTimed(Envelope.getRequestIdHigh(array, offset))
                 && EngineRules.forEntry(context).hasTimedIds();
+    }
+
+    /** Returns the origin under which the entry's rules store and find the records of the command's request id. */
+    public static IdOrigin getIdOrigin(ResultPolicy policy, byte[] array, int offset, ExecutionContext context) {
+        return EngineRules.forEntry(context).hasIdOrigins() ? policy.getIdOrigin(array, offset) : IdOrigin.UNKNOWN;
     }
 
     private boolean hasIdOutsideWindow(byte[] array, int offset, ExecutionContext context) {
@@ -183,12 +198,26 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         Segment shared = context.getSharedSegment();
         int chunkBytes = ResultStore.getChunkBytes(shared);
         int reserveBytes = capacityBytes / RESERVE_DIVISOR;
+        // A retailer can choose ids that select one partition, and could fill it within its budget for all.
+        if (chunkBytes >= capacityBytes / RETAILER_DIVISOR
+                && isCountedRetailer(context)
+                && exceedsRetailerShare(context)) {
+            return false;
+        }
         // A full image still has room for what cancels and expires its content, but not for the whole capacity.
         int limitBytes = shared.getImage().isFullFor(MAX_RESULT_LENGTH, rules)
                 ? Math.min(capacityBytes, FULL_IMAGE_CAPACITY_BYTES)
                 : capacityBytes;
         return chunkBytes < limitBytes - reserveBytes
                 || (chunkBytes < limitBytes && delegate.isAdministrative(array, offset));
+    }
+
+    private boolean exceedsRetailerShare(ExecutionContext context) {
+        return new RetailerBudget(
+                                capacityBytes / 2,
+                                RetailerLedger.sumBytes(context.getSharedSegment(), context.getLogTime()))
+                        .computeUtilization(CallerNames.hashTokenName(context.getCallerName()))
+                >= 1;
     }
 
     /** Merges free blocks if that is due, and returns whether the command may then execute on {@code image}. */
@@ -224,9 +253,26 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         } else {
             storeRecords(array, offset, context, retentionEnd, isLongLived, result, resultOffset);
         }
+        chargeRetailer(result.getLength() - resultOffset, retentionEnd, context);
         if (EngineRules.forEntry(context).convertsResults()) {
             results.markConverted(shared); // This result may have created the store.
         }
+    }
+
+    private static void chargeRetailer(int resultLength, long retentionEnd, ExecutionContext context) {
+        if (isCountedRetailer(context)) {
+            RetailerLedger.addBytes(
+                    context.getSharedSegment(),
+                    CallerNames.hashTokenName(context.getCallerName()),
+                    ResultRecords.HEADER_BYTES + resultLength,
+                    retentionEnd,
+                    context.getLogTime());
+        }
+    }
+
+    private static boolean isCountedRetailer(ExecutionContext context) {
+        return CallerNames.isRetailer(context.getCallerName())
+                && EngineRules.forEntry(context).countsRetailerResults();
     }
 
     private void storeCompactRecord(
@@ -237,11 +283,12 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             ByteWriter result,
             int resultOffset) {
         int length = result.getLength() - resultOffset;
+        IdOrigin origin = getIdOrigin(policy, array, offset, context);
         ResultRecords.writeCompactHeader(
                 encodedRecord,
                 Envelope.getRequestIdHigh(array, offset),
-                ScopedRequestIds.computeIdLow(array, offset, context),
-                ResultRecords.packFields(retentionEnd, false, length),
+                ScopedRequestIds.computeIdLow(array, offset, origin, context),
+                ResultRecords.packFields(retentionEnd, false, length, origin),
                 policy.getFingerprint(array, offset));
         encodedRecord.writeBytes(result.getArray(), resultOffset, length);
         results.append(context.getSharedSegment(), encodedRecord, context.getLogTime());
@@ -260,6 +307,7 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         int resultOffset = firstResultOffset;
         long fingerprint = policy.getFingerprint(array, offset);
         int extension = CommandFingerprints.getExtension(fingerprint);
+        IdOrigin origin = getIdOrigin(policy, array, offset, context);
         int part = 0;
         do {
             if (part == Partition.COUNT) {
@@ -270,8 +318,8 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
                     encodedRecord,
                     getRecordKey(array, offset, part++),
                     Envelope.getRequestIdHigh(array, offset),
-                    ScopedRequestIds.computeIdLow(array, offset, context),
-                    ResultRecords.packFields(retentionEnd, isLongLived, length),
+                    ScopedRequestIds.computeIdLow(array, offset, origin, context),
+                    ResultRecords.packFields(retentionEnd, isLongLived, length, origin),
                     (int) fingerprint);
             if (extension != 0 && EngineRules.forEntry(context).storesFingerprintExtensions()) {
                 ResultRecords.appendExtension(encodedRecord, extension);
@@ -290,12 +338,16 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         int codeOffset = result.getLength();
         int resultOffset = result.writeEnum(ResultCode.EXECUTED).getLength();
         long retentionEnd = getMinRetentionEnd(array, offset, hasTimedRequestId(array, offset, context));
+        boolean isExtended = retentionEnd > ResultRecords.getRetentionEnd(shared.getImage(), firstRecord);
         for (int part = 1, record = firstRecord; record != Image.NULL; part++) {
             // A copy of this attempt can reach the log until its own deadline, and its caller may repeat it in turn.
             results.extendRetention(shared, record, retentionEnd);
             ResultRecords.copyResult(shared.getImage(), record, result);
             boolean isRecordFull = result.getLength() - resultOffset == part * MAX_RESULT_LENGTH;
             record = isRecordFull ? findRecord(array, offset, part, context) : Image.NULL;
+        }
+        if (isExtended && retentionEnd >= context.getLogTime()) {
+            chargeRetailer(result.getLength() - resultOffset, retentionEnd, context);
         }
         ByteReader stored = new ByteReader(result.getArray(), resultOffset, result.getLength() - resultOffset);
         if (EngineRules.forEntry(context).checksStoredResults() && !policy.canAnswer(array, offset, stored)) {
@@ -305,12 +357,17 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
     }
 
     private int findRecord(byte[] array, int offset, int part, ExecutionContext context) {
-        return results.findRecord(
-                context.getSharedSegment(),
-                getRecordKey(array, offset, part),
-                Envelope.getRequestIdHigh(array, offset),
-                ScopedRequestIds.computeIdLow(array, offset, context),
-                context.getLogTime());
+        Segment shared = context.getSharedSegment();
+        long key = getRecordKey(array, offset, part);
+        long idHigh = Envelope.getRequestIdHigh(array, offset);
+        IdOrigin origin = getIdOrigin(policy, array, offset, context);
+        long idLow = ScopedRequestIds.computeIdLow(array, offset, origin, context);
+        int record = results.findRecord(shared, key, idHigh, idLow, origin, context.getLogTime());
+        if (record != Image.NULL || !ScopedRequestIds.hasFormerRetailerId(origin, context)) {
+            return record;
+        }
+        long formerIdLow = ScopedRequestIds.computeRetailerIdLow(array, offset, context.getCallerName());
+        return results.findRecord(shared, key, idHigh, formerIdLow, context.getLogTime());
     }
 
     /** The keys of later parts belong to other partitions, so no command finds such a record as its first. */

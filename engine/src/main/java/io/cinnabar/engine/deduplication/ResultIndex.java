@@ -91,7 +91,7 @@ final class ResultIndex {
     }
 
     /** Returns the record with this identity that is retained at {@code logTime}, or {@link Image#NULL}. */
-    int findRecord(Image image, int hash, long key, long idHigh, long idLow, long logTime) {
+    int findRecord(Image image, int hash, long key, long idHigh, long idLow, IdOrigin origin, long logTime) {
         for (int number = 0; number < tables.length; number++) {
             IndexBuffer table = tables[number];
             if (table.getLength() == 0) {
@@ -101,7 +101,7 @@ final class ResultIndex {
                 for (int entry = bucket; entry < bucket + COLUMN_BYTES; entry += Integer.BYTES) {
                     if (table.getInt(entry) == hash && table.getInt(entry + TICK_OFFSET) >= currentTick) {
                         int record = table.getInt(entry + RECORD_OFFSET);
-                        if (ResultRecords.hasIdentity(image, record, key, idHigh, idLow)
+                        if (ResultRecords.hasIdentity(image, record, key, idHigh, idLow, origin)
                                 && ResultRecords.getRetentionEnd(image, record) >= logTime) {
                             foundTableNumber = number;
                             foundEntry = entry;

@@ -2,6 +2,7 @@ package io.cinnabar.engine.deduplication;
 
 import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
@@ -19,6 +20,14 @@ public interface ResultPolicy {
     default long getFingerprint(byte[] array, int offset) {
         return CommandFingerprints.packFingerprint(CommandFingerprints.computeFingerprint(array, offset), 0);
     }
+
+    /** Returns the origin of the command's request id, which counts from format version 8. */
+    default IdOrigin getIdOrigin(byte[] array, int offset) {
+        return IdOrigin.CHOSEN;
+    }
+
+    /** Appends to {@code ID_EXPIRED} what the caller needs to learn the outcome of an earlier attempt. */
+    default void describeExpiry(byte[] array, int offset, ExecutionContext context, ByteWriter result) {}
 
     /** Returns the high half of the id of what the command creates, or 0. A timed one must be within its window. */
     default long getCreatedIdHigh(byte[] array, int offset) {

@@ -12,8 +12,8 @@ import io.cinnabar.protocol.TimedIds;
  * <pre>
  *  0  i64  the command's first key; in a compact record, the fingerprint
  *  8  i128 request id
- * 24  i64  from the highest bit: a flag for an extension, a flag for a compact record, 46 bits of retention end, a flag
- *          for a long-lived result, and 15 bits for the length after the header
+ * 24  i64  from the highest bit: a flag for an extension, a flag for a compact record, the {@link IdOrigin}, 44 bits of
+ *          retention end, a flag for a long-lived result, and 15 bits for the length after the header
  * 32  i32  the fingerprint's checksum
  * 36       the fingerprint's i32 extension if it is flagged, then the result
  * </pre>
@@ -31,13 +31,17 @@ final class ResultRecords {
     private static final long EXTENSION_FLAG = Long.MIN_VALUE;
 
     private static final long COMPACT_FLAG = 1L << 62;
-    private static final long LAYOUT_FLAGS = EXTENSION_FLAG | COMPACT_FLAG;
+    private static final int ORIGIN_SHIFT = 60;
+    private static final long LAYOUT_FLAGS = EXTENSION_FLAG | COMPACT_FLAG | (long) IdOrigin.BITS_MASK << ORIGIN_SHIFT;
     private static final int COMPACT_HEADER_BYTES = 32;
 
     private ResultRecords() {}
 
-    static long packFields(long retentionEnd, boolean isLongLived, int length) {
-        return retentionEnd << Character.SIZE | (isLongLived ? LONG_LIVED_FLAG : 0) | length;
+    static long packFields(long retentionEnd, boolean isLongLived, int length, IdOrigin origin) {
+        return (long) origin.getBits() << ORIGIN_SHIFT
+                | retentionEnd << Character.SIZE
+                | (isLongLived ? LONG_LIVED_FLAG : 0)
+                | length;
     }
 
     /** Replaces the content of {@code target} by a header, to which the caller appends the result. */
@@ -82,10 +86,11 @@ final class ResultRecords {
         return (fields & ~LAYOUT_FLAGS) >> Character.SIZE;
     }
 
-    static boolean hasIdentity(Image image, int record, long key, long idHigh, long idLow) {
+    static boolean hasIdentity(Image image, int record, long key, long idHigh, long idLow, IdOrigin origin) {
         return image.getLong(record + ID_LOW_OFFSET) == idLow
                 && image.getLong(record + ID_HIGH_OFFSET) == idHigh
-                && (image.getLong(record) == key || isCompact(getFields(image, record)));
+                && (image.getLong(record) == key || isCompact(getFields(image, record)))
+                && origin.findsRecord((int) (getFields(image, record) >>> ORIGIN_SHIFT) & IdOrigin.BITS_MASK);
     }
 
     static boolean hasTimedId(Image image, int record) {

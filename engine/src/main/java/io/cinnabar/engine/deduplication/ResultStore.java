@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * root   i64 log time of the next reclamation, i32 record count, i32 bytes of the chunks, i32 bytes of the long-lived
  *        records, i32 whether {@link #convertResults} has run, i64 latest retention end that a retry has set, then per queue: i32 first chunk,
- *        i32 last chunk
+ *        i32 last chunk; then, in what the block had unused before format version 8: {@link KeySettings}, i32 {@link RetailerLedger}
  * chunk  i32 next chunk, u16 capacity, u16 length, i64 latest retention end at insertion, u16 record count, u16 bytes of
  *        the long-lived records, {@link ResultRecords records}
  * </pre>
@@ -43,6 +43,9 @@ public final class ResultStore {
     private static final int MAX_LIFETIME_TICKS = (1 << 22) - 1;
 
     private static final int ROOT_BYTES = getQueueOffset(MAX_LIFETIME_TICKS) + QUEUE_BYTES;
+
+    static final int KEY_SETTINGS_OFFSET = ROOT_BYTES;
+    static final int LEDGER_OFFSET = KEY_SETTINGS_OFFSET + KeySettings.BYTES;
 
     private static final int NEXT_OFFSET = 0;
     private static final int CAPACITY_OFFSET = 4;
@@ -68,8 +71,13 @@ public final class ResultStore {
     private final int[] prefetchedOffsets = new int[RequestGroup.MAX_COUNT];
     private int prefetchedCount;
 
-    /** Returns the record for a command's first key and request id, or {@link Image#NULL}. */
+    /** Finds only a record of {@link IdOrigin#UNKNOWN}. */
     int findRecord(Segment segment, long key, long idHigh, long idLow, long logTime) {
+        return findRecord(segment, key, idHigh, idLow, IdOrigin.UNKNOWN, logTime);
+    }
+
+    /** Returns the record for a command's first key and request id, or {@link Image#NULL}. */
+    int findRecord(Segment segment, long key, long idHigh, long idLow, IdOrigin origin, long logTime) {
         if (segment.getRoot() == Image.NULL) {
             return Image.NULL;
         }
@@ -77,16 +85,17 @@ public final class ResultStore {
             buildIndex(segment, logTime);
         }
         int hash = ResultIndex.computeHash(key, idHigh, idLow);
-        return index.findRecord(segment.getImage(), hash, key, idHigh, idLow, logTime);
+        return index.findRecord(segment.getImage(), hash, key, idHigh, idLow, origin, logTime);
     }
 
     /** Returns a copy of the first record under the first key and the request id of a command, or null. */
-    public @Nullable StoredResult findResult(Segment segment, byte[] array, int offset, long logTime) {
+    public @Nullable StoredResult findResult(Segment segment, byte[] array, int offset, IdOrigin origin, long logTime) {
         int record = findRecord(
                 segment,
                 Envelope.getSegmentKey(array, offset, 0),
                 Envelope.getRequestIdHigh(array, offset),
                 Envelope.getRequestIdLow(array, offset),
+                origin,
                 logTime);
         return record == Image.NULL ? null : ResultRecords.read(segment.getImage(), record);
     }
@@ -131,15 +140,19 @@ public final class ResultStore {
         }
     }
 
+    static int createRootIfAbsent(Segment segment, long logTime) {
+        if (segment.getRoot() == Image.NULL) {
+            int root = segment.getImage().allocate(ROOT_BYTES);
+            segment.setRoot(root);
+            postponeReclamation(segment.getImage(), root, logTime);
+        }
+        return segment.getRoot();
+    }
+
     /** Stores a record that {@link ResultRecords} has written. No retained record may have its identity. */
     void append(Segment segment, ByteWriter encoded, long logTime) {
         Image image = segment.getImage();
-        int root = segment.getRoot();
-        if (root == Image.NULL) {
-            root = image.allocate(ROOT_BYTES);
-            segment.setRoot(root);
-            postponeReclamation(image, root, logTime);
-        }
+        int root = createRootIfAbsent(segment, logTime);
         long fields = ResultRecords.getFields(encoded);
         int record = reserveRecord(image, root, fields, logTime);
         image.putBytes(record, encoded.getArray(), 0, encoded.getLength());
@@ -156,7 +169,8 @@ public final class ResultStore {
     /** Adds a result to a shared segment that retains none with the same key and request id at {@code logTime}. */
     public void insert(Segment segment, StoredResult stored, long logTime) {
         ByteWriter record = new ByteWriter();
-        long fields = ResultRecords.packFields(stored.retentionEnd(), stored.isLongLived(), stored.result().length);
+        long fields = ResultRecords.packFields(
+                stored.retentionEnd(), stored.isLongLived(), stored.result().length, IdOrigin.UNKNOWN);
         ResultRecords.writeHeader(record, stored.key(), stored.idHigh(), stored.idLow(), fields, stored.fingerprint());
         append(segment, record.writeBytes(stored.result()), logTime);
     }
@@ -259,7 +273,9 @@ public final class ResultStore {
         }
         freeExpiredChunks(segment, logTime, Integer.MAX_VALUE);
         int recordCount = getRootField(segment, RECORD_COUNT_OFFSET);
-        if (recordCount == 0) {
+        RetailerLedger.sweep(segment, logTime);
+        if (recordCount == 0 && KeySettings.isEmpty(segment)) {
+            RetailerLedger.clear(segment);
             segment.getImage().free(segment.getRoot(), ROOT_BYTES);
             segment.setRoot(Image.NULL);
         } else {

@@ -9,6 +9,7 @@ import java.util.function.IntFunction;
 public final class State implements AutoCloseable {
     private static final int CLOSED_FLAG = Integer.MIN_VALUE;
 
+    private final RetailerUsage retailerUsage = new RetailerUsage();
     private final Partition[] partitions = new Partition[Partition.COUNT];
     private final AtomicInteger userCount = new AtomicInteger();
 
@@ -45,6 +46,10 @@ public final class State implements AutoCloseable {
             segmentCount += partition.getSegmentCount();
         }
         return segmentCount;
+    }
+
+    public RetailerUsage getRetailerUsage() {
+        return retailerUsage;
     }
 
     /** Takes no lock, so the sums are approximate while requests run. */

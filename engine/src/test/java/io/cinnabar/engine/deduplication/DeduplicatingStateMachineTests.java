@@ -6,14 +6,17 @@ import io.cinnabar.engine.ExecutionContext;
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.SynchronousEngine;
+import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.engine.snapshot.Snapshot;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -274,6 +277,24 @@ class DeduplicatingStateMachineTests {
             assertThat(submit(keyed, 2, now, 1)).isEqualTo(createExecuted(4));
         }
         assertThat(seenBytes).containsExactly(0, 0, ResultRecords.HEADER_BYTES + Integer.BYTES + 1, 0);
+    }
+
+    @Test
+    void aRetailerFillsOnlyItsShareOfAPartitionUntilItsResultsExpire() {
+        engine.setCallerName(CallerNames.formatRetailer("greedy", 0).getBytes(StandardCharsets.US_ASCII));
+        int storedCount = 0;
+        while (submit(storedCount, now + 60_000, 1000).code() == ResultCode.EXECUTED) {
+            storedCount++;
+        }
+
+        assertThat(storedCount * 1000).isBetween(CAPACITY_BYTES / 5, CAPACITY_BYTES / 4);
+        assertThat(submit(0, now + 60_000, 1000)).isEqualTo(createExecuted(1));
+        engine.setCallerName(CallerNames.formatRetailer("modest", 0).getBytes(StandardCharsets.US_ASCII));
+        assertThat(submit(0, now + 60_000, 1000).code()).isEqualTo(ResultCode.EXECUTED);
+        now += 120_000;
+        engine.sweepAll(now);
+        assertThat(engine.getState().getSharedSegment(Partition.getNumber(key)).getRoot())
+                .isEqualTo(Image.NULL);
     }
 
     private static SynchronousEngine createEngine() {

@@ -1,6 +1,7 @@
 package io.cinnabar.inventory.state;
 
 import io.cinnabar.engine.ExecutionContext;
+import io.cinnabar.engine.deduplication.IdOrigin;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.protocol.inventory.ImportFence;
 
@@ -11,21 +12,23 @@ import io.cinnabar.protocol.inventory.ImportFence;
 public final class AppliedRequests {
     private final DeclaredDepartures departures = new DeclaredDepartures();
 
-    public KeyUse findKeyUse(ExecutionContext context, int keyCount, long idHigh, long idLow, long fingerprint) {
+    public KeyUse findKeyUse(
+            ExecutionContext context, int keyCount, long idHigh, long idLow, IdOrigin origin, long fingerprint) {
         departures.bind(context, keyCount);
         KeyUse use = KeyUse.NONE;
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-            use = use.combineWith(findUseOnDeparture(keyIndex, idHigh, idLow, fingerprint));
+            use = use.combineWith(findUseOnDeparture(keyIndex, idHigh, idLow, origin, fingerprint));
         }
         return use;
     }
 
     /** Returns a bit for each key index whose departure shows {@link KeyUse#OTHER_SALE}. */
-    public int findOtherSaleMask(ExecutionContext context, int keyCount, long idHigh, long idLow, long fingerprint) {
+    public int findOtherSaleMask(
+            ExecutionContext context, int keyCount, long idHigh, long idLow, IdOrigin origin, long fingerprint) {
         departures.bind(context, keyCount);
         int keyMask = 0;
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-            if (findUseOnDeparture(keyIndex, idHigh, idLow, fingerprint) == KeyUse.OTHER_SALE) {
+            if (findUseOnDeparture(keyIndex, idHigh, idLow, origin, fingerprint) == KeyUse.OTHER_SALE) {
                 keyMask |= 1 << keyIndex;
             }
         }
@@ -34,21 +37,30 @@ public final class AppliedRequests {
 
     /** Follows the execution of the request. If {@code isBookingId}, it created a booking with its request id. */
     public void addRecords(
-            ExecutionContext context, int keyCount, long idHigh, long idLow, long fingerprint, boolean isBookingId) {
+            ExecutionContext context,
+            int keyCount,
+            long idHigh,
+            long idLow,
+            IdOrigin origin,
+            long fingerprint,
+            boolean isBookingId) {
         departures.bind(context, keyCount);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             if (hasDepartureRoot(keyIndex)) {
-                departures.get(keyIndex).requests.addRecord(idHigh, idLow, fingerprint, isBookingId);
+                departures.get(keyIndex).requests.addRecord(idHigh, idLow, origin, fingerprint, isBookingId);
             }
         }
     }
 
-    public boolean containsUsedId(ExecutionContext context, int keyCount, long hashHigh, long hashLow) {
+    public boolean containsUsedId(
+            ExecutionContext context, int keyCount, long hashHigh, long hashLow, IdOrigin origin) {
         departures.bind(context, keyCount);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             StoredDeparture departure = departures.get(keyIndex);
             if (departure.root != Image.NULL
-                    && departure.usedIds.findOtherKeyCount(hashHigh, hashLow) != UsedIds.NOT_FOUND) {
+                    && (origin == IdOrigin.DERIVED
+                            ? departure.usedIds.containsUnflagged(hashHigh, hashLow)
+                            : departure.usedIds.findOtherKeyCount(hashHigh, hashLow) != UsedIds.NOT_FOUND)) {
                 return true;
             }
         }
@@ -56,7 +68,9 @@ public final class AppliedRequests {
     }
 
     /** Follows the execution of the request. Extensions can be as many as holds, so they must not overwrite purchases. */
-    public void addUsedId(ExecutionContext context, int keyCount, long hashHigh, long hashLow, boolean isExtension) {
+    public void addUsedId(
+            ExecutionContext context, int keyCount, long hashHigh, long hashLow, IdOrigin origin, boolean isExtension) {
+        int attributes = origin == IdOrigin.CHOSEN ? UsedIds.NOT_DERIVED_FLAG : 0;
         departures.bind(context, keyCount);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             StoredDeparture departure = departures.get(keyIndex);
@@ -64,16 +78,16 @@ public final class AppliedRequests {
                 continue;
             }
             if (isExtension) {
-                departure.usedIds.add(hashHigh, hashLow, 0);
+                departure.usedIds.add(hashHigh, hashLow, attributes);
             } else {
-                departure.usedIds.addPurchase(hashHigh, hashLow, 0);
+                departure.usedIds.addPurchase(hashHigh, hashLow, attributes);
             }
         }
     }
 
-    private KeyUse findUseOnDeparture(int keyIndex, long idHigh, long idLow, long fingerprint) {
+    private KeyUse findUseOnDeparture(int keyIndex, long idHigh, long idLow, IdOrigin origin, long fingerprint) {
         return hasDepartureRoot(keyIndex)
-                ? departures.get(keyIndex).requests.findUse(idHigh, idLow, fingerprint)
+                ? departures.get(keyIndex).requests.findUse(idHigh, idLow, origin, fingerprint)
                 : KeyUse.NONE;
     }
 

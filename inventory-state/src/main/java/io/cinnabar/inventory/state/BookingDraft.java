@@ -205,6 +205,10 @@ public final class BookingDraft {
         return Arrays.equals(sellerName, 0, sellerLength, caller, CallerNames.getNameOffset(caller), caller.length);
     }
 
+    boolean hasAnySeller() {
+        return sellerLength > 0;
+    }
+
     void clearSeller() {
         sellerLength = 0;
     }

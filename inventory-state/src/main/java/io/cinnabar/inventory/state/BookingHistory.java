@@ -101,6 +101,25 @@ public final class BookingHistory {
                         || departure.forwards.find(scratch) != ForwardTable.NOT_FOUND);
     }
 
+    /** Is {@link #isIdUsed}, but leaves out the bookings that are known not to come from a key of {@code caller}. */
+    public boolean isIdUsedByFormerKey(int keyIndex, long idHigh, long idLow, byte[] caller) {
+        StoredDeparture departure = departures.get(keyIndex);
+        if (departure.root == Image.NULL) {
+            return false;
+        }
+        scratch.reset(idHigh, idLow);
+        int share = departure.getBookings().find(idHigh, idLow);
+        int forward = departure.forwards.find(scratch);
+        if (share != BookingTable.NOT_FOUND) {
+            departure.getBookings().read(share, scratch);
+        } else if (forward != ForwardTable.NOT_FOUND) {
+            departure.forwards.read(forward, scratch);
+        } else {
+            return departure.usedIds.containsUnflagged(idHigh, idLow);
+        }
+        return !scratch.hasAnySeller() || scratch.hasSeller(caller);
+    }
+
     /** Returns whether a command left a forward with the draft's id, and a seller other than {@code caller}, on one departure. */
     public boolean hasForeignForward(int keyIndex, BookingDraft booking, byte[] caller) {
         StoredDeparture departure = departures.get(keyIndex);
@@ -129,7 +148,7 @@ public final class BookingHistory {
                 recordEnd(departure.usedIds, booking, otherKeyCount);
             } else if (oldKeyMask == 0) {
                 if (booking.isHeld()) {
-                    departure.usedIds.add(booking.idHigh, booking.idLow, otherKeyCount);
+                    departure.usedIds.add(booking.idHigh, booking.idLow, getAttributes(booking, otherKeyCount));
                 }
             } else if (booking.hasShare(departure.keyIndex)
                     || departure.forwards.find(booking) != ForwardTable.NOT_FOUND) {
@@ -147,7 +166,7 @@ public final class BookingHistory {
         if (isTimed(hold)) {
             recordTimedId(usedIds, hold, false, hold.referenceKeyCount - 1);
         } else {
-            usedIds.add(hold.idHigh, hold.idLow, hold.referenceKeyCount - 1);
+            usedIds.add(hold.idHigh, hold.idLow, getAttributes(hold, hold.referenceKeyCount - 1));
         }
     }
 
@@ -168,12 +187,19 @@ public final class BookingHistory {
     }
 
     /** A released hold has no entry only if an older release created it, or its entry was overwritten. */
-    private static void recordEnd(UsedIds usedIds, BookingDraft booking, int otherKeyCount) {
+    private void recordEnd(UsedIds usedIds, BookingDraft booking, int otherKeyCount) {
         if (!booking.isHeld()) {
-            usedIds.addPurchase(booking.idHigh, booking.idLow, otherKeyCount);
+            usedIds.addPurchase(booking.idHigh, booking.idLow, getAttributes(booking, otherKeyCount));
         } else if (usedIds.findOtherKeyCount(booking.idHigh, booking.idLow) == UsedIds.NOT_FOUND) {
-            usedIds.add(booking.idHigh, booking.idLow, otherKeyCount);
+            usedIds.add(booking.idHigh, booking.idLow, getAttributes(booking, otherKeyCount));
         }
+    }
+
+    /** A booking has had a seller since the version in which a sale under a key began to leave a record. */
+    private int getAttributes(BookingDraft booking, int otherKeyCount) {
+        return booking.hasAnySeller() && departures.getRules().engine().hasIdOrigins()
+                ? otherKeyCount | UsedIds.NOT_DERIVED_FLAG
+                : otherKeyCount;
     }
 
     /** Reads a purchased share of a retired departure whose history lacks it, because nothing has written since. */

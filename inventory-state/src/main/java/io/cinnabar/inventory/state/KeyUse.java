@@ -13,7 +13,7 @@ public enum KeyUse {
     }
 
     /** Is commutative, so the result does not depend on the order of an index, which differs between replicas. */
-    KeyUse combineWith(KeyUse other) {
+    public KeyUse combineWith(KeyUse other) {
         return compareTo(other) >= 0 ? this : other;
     }
 }

@@ -2,6 +2,7 @@ package io.cinnabar.inventory.state;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.cinnabar.engine.deduplication.IdOrigin;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.inventory.Limits;
@@ -12,7 +13,7 @@ import io.cinnabar.protocol.inventory.Limits;
  * index of the oldest record. The ring is counted, indexed and discarded with the {@link UsedIds}.
  *
  * <pre>
- * 0  u64  a 61-bit hash of the request id, above 3 bits of flags
+ * 0  u64  a 61-bit hash of the request id, above the 2 bits of its {@link IdOrigin} and a flag for a sale
  * 8  u64  the request's fingerprint
  * </pre>
  */
@@ -30,6 +31,8 @@ final class RequestRecords {
     /** The request created a booking whose id is the request id. */
     private static final long SALE_FLAG = 1;
 
+    private static final int ORIGIN_SHIFT = 1;
+
     /** The seed separates a request id from an equal booking id, which has an entry in the same index. */
     private static final Hasher64 HASHER = Hashing.komihash5_0(1);
 
@@ -45,7 +48,7 @@ final class RequestRecords {
         return Math.min(getStoredCount(), CAPACITY);
     }
 
-    KeyUse findUse(long idHigh, long idLow, long fingerprint) {
+    KeyUse findUse(long idHigh, long idLow, IdOrigin origin, long fingerprint) {
         if (getStoredCount() == 0) {
             return KeyUse.NONE;
         }
@@ -54,13 +57,13 @@ final class RequestRecords {
         KeyUse use = KeyUse.NONE;
         for (int value = index.findFirst(UsedIds.hashEntry(idHash)); value != HashIndex.END; value = index.findNext()) {
             if ((value & HistoryIndex.REQUEST_FLAG) != 0) {
-                use = use.combineWith(matchRecord(value & ~HistoryIndex.REQUEST_FLAG, idHash, fingerprint));
+                use = use.combineWith(matchRecord(value & ~HistoryIndex.REQUEST_FLAG, idHash, origin, fingerprint));
             }
         }
         return use;
     }
 
-    void addRecord(long idHigh, long idLow, long fingerprint, boolean isBookingId) {
+    void addRecord(long idHigh, long idLow, IdOrigin origin, long fingerprint, boolean isBookingId) {
         Image image = departure.image;
         departure.forwards.createBlock();
         int storedCount = getStoredCount();
@@ -73,7 +76,9 @@ final class RequestRecords {
         if (storedCount >= CAPACITY) {
             historyIndex.remove(hashRecord(record), record | HistoryIndex.REQUEST_FLAG);
         }
-        image.putLong(record, hashId(idHigh, idLow) | (isBookingId ? SALE_FLAG : 0));
+        image.putLong(
+                record,
+                hashId(idHigh, idLow) | (long) origin.getBits() << ORIGIN_SHIFT | (isBookingId ? SALE_FLAG : 0));
         image.putLong(record + FINGERPRINT_OFFSET, fingerprint);
         setStoredCount(storedCount + 1 == 2 * CAPACITY ? CAPACITY : storedCount + 1);
         historyIndex.add(hashRecord(record), record | HistoryIndex.REQUEST_FLAG);
@@ -98,9 +103,9 @@ final class RequestRecords {
         }
     }
 
-    private KeyUse matchRecord(int record, long idHash, long fingerprint) {
+    private KeyUse matchRecord(int record, long idHash, IdOrigin origin, long fingerprint) {
         long head = departure.image.getLong(record);
-        if ((head & ~FLAGS_MASK) != idHash) {
+        if ((head & ~FLAGS_MASK) != idHash || !origin.findsRecord((int) (head >>> ORIGIN_SHIFT) & IdOrigin.BITS_MASK)) {
             return KeyUse.NONE;
         }
         if (CommandFingerprints.isSameRequest(departure.image.getLong(record + FINGERPRINT_OFFSET), fingerprint)) {

@@ -21,9 +21,17 @@ import io.cinnabar.protocol.inventory.Limits;
  * purchases. When it is full it becomes a third, frozen ring, and holds start a new one.
  *
  * <p>From {@link FormatVersion#V7}, a timed id is in {@link TimedUsedIds} instead, unless a retirement or an eviction adds it.
+ *
+ * <p>From {@link FormatVersion#V8}, the lowest bit of a fingerprint may be inverted: see {@link #NOT_DERIVED_FLAG}.
  */
 final class UsedIds {
     static final int NOT_FOUND = -1;
+
+    /**
+     * In the attributes of a new entry, beside the count of other departures: the entry is no evidence that a request with a
+     * derived id was applied. Either a caller chose the id, or the request has one of the {@link RequestRecords}.
+     */
+    static final int NOT_DERIVED_FLAG = Limits.MAX_DEPARTURES_PER_BOOKING;
 
     /** In the block of the {@link ForwardTable}. */
     private static final int PURCHASE_RING_OFFSET = 12;
@@ -62,7 +70,7 @@ final class UsedIds {
     }
 
     static long hashEntry(long entry) {
-        return KeyedHash.permuteKey(entry & ~COUNT_MASK);
+        return KeyedHash.permuteKey(entry & ~(COUNT_MASK | NOT_DERIVED_FLAG));
     }
 
     /** Includes the {@link RequestRecords} and {@link TimedUsedIds}, as {@link #clear} and {@link #addAllTo} do. */
@@ -81,11 +89,21 @@ final class UsedIds {
 
     /** Returns the highest number of other departures in an entry for the id, or {@link #NOT_FOUND}. */
     int findOtherKeyCount(long idHigh, long idLow) {
+        return findOtherKeyCount(idHigh, idLow, departure.rules.engine().hasIdOrigins());
+    }
+
+    /** Returns whether the id has an entry without {@link #NOT_DERIVED_FLAG}. */
+    boolean containsUnflagged(long idHigh, long idLow) {
+        return findOtherKeyCount(idHigh, idLow, /* includesFlagged= */ false) != NOT_FOUND;
+    }
+
+    private int findOtherKeyCount(long idHigh, long idLow, boolean includesFlagged) {
         if (getStoredCount(departure.root) == 0 && getPurchaseCount() == 0 && timedIds.getCount() == 0) {
             return NOT_FOUND;
         }
         long fingerprint = computeFingerprint(idHigh, idLow);
         HashIndex index = historyIndex.open();
+        long comparedBits = ~(includesFlagged ? COUNT_MASK | NOT_DERIVED_FLAG : COUNT_MASK);
         int otherKeyCount = NOT_FOUND;
         // Ignoring the entry of an expired id keeps the result independent of when its chunk is freed.
         int ignoredFlags = HistoryIndex.FORWARD_FLAG
@@ -95,7 +113,7 @@ final class UsedIds {
         for (int value = index.findFirst(hashEntry(fingerprint)); value != HashIndex.END; value = index.findNext()) {
             if ((value & ignoredFlags) == 0) {
                 long entry = departure.image.getLong(value & ~HistoryIndex.TIMED_FLAG);
-                if ((entry & ~COUNT_MASK) == fingerprint) {
+                if (((entry ^ fingerprint) & comparedBits) == 0) {
                     otherKeyCount = Math.max(otherKeyCount, (int) (entry & COUNT_MASK));
                 }
             }
@@ -104,20 +122,20 @@ final class UsedIds {
     }
 
     /** Adds the id of a hold. */
-    void add(long idHigh, long idLow, int otherKeyCount) {
+    void add(long idHigh, long idLow, int attributes) {
         if (departure.rules.freezesMixedRing() && getFlags(departure.root) == 0) {
             separateHolds();
         }
-        addToRing(departure.root, idHigh, idLow, otherKeyCount);
+        addToRing(departure.root, idHigh, idLow, attributes);
     }
 
     /** Adds the id of a purchased booking that the departure no longer has. */
-    void addPurchase(long idHigh, long idLow, int otherKeyCount) {
+    void addPurchase(long idHigh, long idLow, int attributes) {
         if (departure.rules.hasPurchaseRing()) {
             departure.forwards.createBlock();
-            addToRing(getPurchaseRing(), idHigh, idLow, otherKeyCount);
-        } else if (getStoredCount(departure.root) >= CAPACITY / 2 || findOtherKeyCount(idHigh, idLow) < otherKeyCount) {
-            add(idHigh, idLow, otherKeyCount);
+            addToRing(getPurchaseRing(), idHigh, idLow, attributes);
+        } else if (getStoredCount(departure.root) >= CAPACITY / 2 || findOtherKeyCount(idHigh, idLow) < attributes) {
+            add(idHigh, idLow, attributes);
         }
     }
 
@@ -175,7 +193,7 @@ final class UsedIds {
         setCountField(ring, HOLDS_ONLY_FLAG);
     }
 
-    private void addToRing(int ring, long idHigh, long idLow, int otherKeyCount) {
+    private void addToRing(int ring, long idHigh, long idLow, int attributes) {
         Image image = departure.image;
         int storedCount = getStoredCount(ring);
         int pagesField = ring + RootLayout.USED_ID_PAGES_OFFSET;
@@ -188,7 +206,7 @@ final class UsedIds {
         if (storedCount >= CAPACITY) {
             historyIndex.remove(hashEntry(image.getLong(offset)), offset);
         }
-        long entry = computeFingerprint(idHigh, idLow) | otherKeyCount;
+        long entry = computeFingerprint(idHigh, idLow) ^ attributes;
         image.putLong(offset, entry);
         image.putInt(ring + RootLayout.NEXT_USED_ID_OFFSET, offset + Long.BYTES);
         setCountField(ring, getFlags(ring) | (storedCount + 1 == 2 * CAPACITY ? CAPACITY : storedCount + 1));

@@ -2,6 +2,7 @@ package io.cinnabar.inventory.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.deduplication.IdOrigin;
 import io.cinnabar.protocol.inventory.Limits;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,10 +16,10 @@ class RequestRecordsTests extends StoredDepartureTestBase {
         departure.usedIds.add(0, 0, 0);
         departure.buildIndexes();
 
-        IntStream.range(0, addedCount).forEach(id -> departure.requests.addRecord(0, id, id, true));
+        IntStream.range(0, addedCount).forEach(id -> departure.requests.addRecord(0, id, IdOrigin.CHOSEN, id, true));
 
         assertThat(IntStream.range(0, addedCount)
-                        .filter(id -> departure.requests.findUse(0, id, id)
+                        .filter(id -> departure.requests.findUse(0, id, IdOrigin.CHOSEN, id)
                                 != (id < evictedCount ? KeyUse.NONE : KeyUse.SAME_REQUEST))
                         .limit(10))
                 .isEmpty();
@@ -28,23 +29,23 @@ class RequestRecordsTests extends StoredDepartureTestBase {
 
     @Test
     void anotherFingerprintShowsWhetherTheRecordIsASale() {
-        departure.requests.addRecord(0, 1, 7, true);
-        departure.requests.addRecord(0, 2, 7, false);
+        departure.requests.addRecord(0, 1, IdOrigin.CHOSEN, 7, true);
+        departure.requests.addRecord(0, 2, IdOrigin.CHOSEN, 7, false);
 
         assertThat(List.of(1, 2, 3))
-                .map(id -> departure.requests.findUse(0, id, 8))
+                .map(id -> departure.requests.findUse(0, id, IdOrigin.CHOSEN, 8))
                 .containsExactly(KeyUse.OTHER_SALE, KeyUse.OTHER_REQUEST, KeyUse.NONE);
     }
 
     @Test
     void recordsAreDiscardedWithTheUsedIds() {
         int emptyBytes = departure.image.getUsedBytes();
-        IntStream.range(0, 1000).forEach(id -> departure.requests.addRecord(0, id, id, false));
+        IntStream.range(0, 1000).forEach(id -> departure.requests.addRecord(0, id, IdOrigin.CHOSEN, id, false));
 
         departure.usedIds.clear();
         departure.forwards.discardRetirementForwards();
 
         assertThat(departure.image.getUsedBytes()).isEqualTo(emptyBytes);
-        assertThat(departure.requests.findUse(0, 1, 1)).isEqualTo(KeyUse.NONE);
+        assertThat(departure.requests.findUse(0, 1, IdOrigin.CHOSEN, 1)).isEqualTo(KeyUse.NONE);
     }
 }

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * keys    the home segment, then those of the command
- * body    u8 marker, i32 checksum, bool isLongLived, bool hasCommand, i32 extension if the marker has one,
+ * body    u8 marker, i32 checksum, u8 mode, bool hasCommand, i32 extension if the marker has one,
  *         the command's envelope or a result
+ * mode    whether the result is long-lived, or one of the constants that only a replica sends
  * result  string message, then a command's result, with a {@link DescribedReceipt} in place of a {@link Receipt},
  *         which is compact under a timed request id
  * </pre>
@@ -49,15 +50,34 @@ public final class KeyedCommand<T> implements Operation<KeyedCommand.Outcome<T>>
 
     // Offsets in the body.
     public static final int FINGERPRINT_OFFSET = 1;
-    public static final int LONG_LIVED_OFFSET = 5;
+    public static final int MODE_OFFSET = 5;
     public static final int HAS_COMMAND_OFFSET = 6;
     public static final int EXTENSION_OFFSET = 7;
 
+    public static final byte LONG_LIVED = 1;
+
     /**
-     * At {@link #LONG_LIVED_OFFSET}, in a lookup under a request id that other callers may have used. It ignores their
+     * The mode of a lookup under a request id that other callers may have used. It ignores their
      * results. Its result is empty if the state has a record of the request that only the attempt itself can report.
      */
     public static final byte SHARED_ID_LOOKUP = 2;
+
+    /**
+     * The mode of a long-lived request whose id a replica derived from a key. In place of a request id, the wrapped envelope has
+     * a candidate for the secret of booking ids. Up to format version 7 it only means that the result is long-lived.
+     */
+    public static final byte DERIVED_LONG_LIVED = 3;
+
+    /** Is {@link #DERIVED_LONG_LIVED} for a result that ends with its deadline. This and the later modes need format version 8. */
+    public static final byte DERIVED_SHORT_LIVED = 4;
+
+    public static final byte DERIVED_SHARED_ID_LOOKUP = 5;
+
+    /**
+     * The mode of an attempt without a command, whose result is whether keys belong to tokens that the cluster no longer
+     * checks. A checksum other than 0 first makes that true.
+     */
+    public static final byte FORMER_TOKENS = 6;
 
     /** In format version 6, in the wrapped deadline field, whose low 32 bits are then the fingerprint of a probe's whole command. */
     public static final long FORMER_FINGERPRINT_FLAG = 1L << 32;

@@ -1,9 +1,11 @@
 package io.cinnabar.replica.maintenance;
 
+import io.cinnabar.engine.deduplication.RetailerBudget;
 import io.cinnabar.engine.partition.ImageSpace;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.partition.Partition;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The size at which the state stops growing.
@@ -25,6 +27,9 @@ public record MemoryLimit(long stateBytes) {
     /** With their indexes and undo logs, the records of opaque ids then take a little over half of the limit. */
     private static final int OPAQUE_ID_DIVISOR = 4;
 
+    /** All retailers' results share this fraction of the limit. */
+    private static final int RETAILER_DIVISOR = 4;
+
     public MemoryLimit {
         if (stateBytes < 1) {
             throw new IllegalArgumentException("stateBytes=%d is not positive".formatted(stateBytes));
@@ -39,6 +44,10 @@ public record MemoryLimit(long stateBytes) {
     /** Returns the used fraction of the budget for the records of opaque ids. */
     public double computeOpaqueIdUtilization(MemoryUsage usage) {
         return (double) usage.opaqueIdBytes() * OPAQUE_ID_DIVISOR / stateBytes;
+    }
+
+    RetailerBudget createRetailerBudget(Map<Long, Long> bytesByNameHash) {
+        return new RetailerBudget(stateBytes / RETAILER_DIVISOR, bytesByNameHash);
     }
 
     /** Returns whether the free blocks exceed the margin of the limit. Below that they restrict no partition. */

@@ -3,10 +3,13 @@ package io.cinnabar.replica.maintenance;
 import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.engine.deduplication.RetailerBudget;
 import io.cinnabar.engine.partition.ImageSpace;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.replica.PeerMessageRouter;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +28,9 @@ public final class MemoryMonitor {
     private static final long BROADCAST_NANOS = 250_000_000;
     private static final long REPORT_LIFETIME_NANOS = 8 * BROADCAST_NANOS;
 
+    /** Up to this fraction of its share, a retailer can still cancel and release. */
+    private static final double EXHAUSTED_RETAILER_UTILIZATION = 1.25;
+
     private record Report(MemoryPressure pressure, PartitionPressures partitions, long expiryNanos) {}
 
     private final CurrentMembership membership;
@@ -38,6 +44,7 @@ public final class MemoryMonitor {
     private long broadcastNanos;
     private volatile MemoryPressure pressure = MemoryPressure.NONE;
     private volatile boolean isOpaqueIdBudgetFull;
+    private volatile RetailerBudget retailerBudget = RetailerBudget.UNLIMITED;
     private volatile PartitionPressures partitions = PartitionPressures.NONE;
 
     MemoryMonitor(CurrentMembership membership, PeerTransport transport) {
@@ -71,6 +78,20 @@ public final class MemoryMonitor {
             isOpaqueIdBudgetFull = isFull;
             LOGGER.warn("isOpaqueIdBudgetFull={} at utilization={}; timed ids are not affected", isFull, utilization);
         }
+    }
+
+    /** Returns the pressure on the commands of one retailer. Each replica decides alone. Thread-safe. */
+    public MemoryPressure getRetailerPressure(String callerName) {
+        double utilization = retailerBudget.computeUtilization(
+                CallerNames.hashTokenName(callerName.getBytes(StandardCharsets.US_ASCII)));
+        if (utilization < 1) {
+            return MemoryPressure.NONE;
+        }
+        return utilization < EXHAUSTED_RETAILER_UTILIZATION ? MemoryPressure.FULL : MemoryPressure.EXHAUSTED;
+    }
+
+    void updateRetailerBudget(RetailerBudget budget) {
+        retailerBudget = budget;
     }
 
     /** Returns whether this replica's own state is at its limit. */

@@ -27,6 +27,11 @@ public interface RequestHandler {
         return MemoryPressure.NONE;
     }
 
+    /** Returns the pressure on the commands of one retailer, whose name has the form of {@code CallerNames}. */
+    default MemoryPressure getRetailerPressure(String callerName) {
+        return MemoryPressure.NONE;
+    }
+
     /** Returns whether a batch is refused if any of its commands can add to the state. */
     default boolean isDiskFull() {
         return false;

@@ -296,13 +296,19 @@ public final class CredentialIssuer {
         new SecureRandom().nextBytes(secret);
         String token = TokenFormat.TOKEN_PREFIX + name + "."
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(secret)
-                + (Files.exists(authorityDirectory.resolve(PLAIN_CLUSTER_MARKER))
-                        ? TokenFormat.PLAIN_CLUSTER_SUFFIX
-                        : "");
+                + (hasFormerScopes(entries, name, role) ? TokenFormat.FORMER_SCOPES_SUFFIX : "");
         entries.add(new TokenEntry(name, role, TokenEntry.hashToken(token), limits));
         Path file = writeClientProperties(name, token);
         writeTokens(entries);
         return file;
+    }
+
+    /** A random UUID belongs to a retailer's name, but is one key for all other roles. */
+    private boolean hasFormerScopes(List<TokenEntry> entries, String name, Role role) throws IOException {
+        return Files.exists(authorityDirectory.resolve(PLAIN_CLUSTER_MARKER))
+                || Stream.concat(entries.stream(), listRevokedTokens().stream())
+                        .filter(entry -> List.of(name, getPreviousName(name)).contains(entry.name()))
+                        .anyMatch(entry -> (entry.role() == Role.RETAIL) != (role == Role.RETAIL));
     }
 
     private Path writeClientProperties(String name, String token) throws IOException {

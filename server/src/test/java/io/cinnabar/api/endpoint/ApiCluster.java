@@ -9,16 +9,23 @@ import io.cinnabar.backup.BackupReader;
 import io.cinnabar.backup.OnlineBackup;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.VersionRange;
+import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.recovery.RouteChoice;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.replica.maintenance.MaintenanceSettings;
+import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.security.CredentialIssuer;
+import io.cinnabar.storage.metadata.DirectoryIdentity;
+import io.cinnabar.transport.security.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -63,7 +70,13 @@ final class ApiCluster implements AutoCloseable {
 
     ApiCluster(Path directory, int replicaCount, boolean useTls, Set<Integer> fullDiskIds, HttpSettings httpSettings)
             throws IOException, GeneralSecurityException {
-        this(directory, replicaCount, useTls, fullDiskIds, httpSettings, null);
+        this(directory, replicaCount, useTls, fullDiskIds, httpSettings, null, FormatVersion.CURRENT);
+    }
+
+    /** Starts one replica on a directory that the release with {@code formatVersion} has formatted. */
+    static ApiCluster startAtVersion(Path directory, boolean useTls, int formatVersion)
+            throws IOException, GeneralSecurityException {
+        return new ApiCluster(directory, 1, useTls, Set.of(), HttpSettings.DEFAULT, null, formatVersion);
     }
 
     private ApiCluster(
@@ -72,7 +85,8 @@ final class ApiCluster implements AutoCloseable {
             boolean useTls,
             Set<Integer> fullDiskIds,
             HttpSettings httpSettings,
-            ClusterFormatter.InitialState initialState)
+            ClusterFormatter.InitialState initialState,
+            int formatVersion)
             throws IOException, GeneralSecurityException {
         this.httpSettings = httpSettings;
         this.fullDiskIds = fullDiskIds;
@@ -84,6 +98,14 @@ final class ApiCluster implements AutoCloseable {
                 useTls,
                 initialState);
         for (int replicaId = 1; replicaId <= replicaCount; replicaId++) {
+            if (formatVersion != FormatVersion.CURRENT) {
+                Path data = resolveReplicaDirectory(replicaId).resolve(ClusterFormatter.DATA_DIRECTORY);
+                Files.move(data, data.resolveSibling("unused"));
+                ReplicaStorage.format(
+                        PrivateFiles.openDirectory(data),
+                        DirectoryIdentity.of(configuration, replicaId),
+                        new VersionRange(formatVersion, formatVersion));
+            }
             servers.add(startServer(replicaId));
         }
         servers.forEach(server -> routes = server.startHttp(httpSettings).join().getRoutes());
@@ -123,6 +145,28 @@ final class ApiCluster implements AutoCloseable {
         await().atMost(Duration.ofMinutes(1)).until(server.getReplica()::isServing);
     }
 
+    void finalizeUpgrade() throws IOException, InterruptedException {
+        try (CinnabarClient client = connectBinary("client.properties")) {
+            new ClusterAdministrator(client, Duration.ofMinutes(1)).finalizeUpgrade();
+        }
+    }
+
+    Path resolveReplicaDirectory(int replicaId) {
+        return ClusterFormatter.resolveReplicaDirectory(directory, replicaId);
+    }
+
+    /** Revokes any token with {@code name}, issues a new one, and returns its client once replica 1 accepts it. */
+    ApiClient reissueToken(String name, Role role) throws IOException {
+        CredentialIssuer issuer = CredentialIssuer.open(directory);
+        if (issuer.listTokens().stream().anyMatch(entry -> entry.name().equals(name))) {
+            issuer.revokeToken(name);
+        }
+        issuer.issueToken(name, role);
+        ApiClient client = connect(1, readToken("client-%s.properties".formatted(name)));
+        await().until(() -> client.get("/v1/stations").response().statusCode() == 200);
+        return client;
+    }
+
     /** Secures a cluster of one replica, as {@code certificate enable-tls} and a restart do. */
     void enableTls() throws IOException, GeneralSecurityException {
         CredentialIssuer.open(directory).enableTls();
@@ -144,12 +188,18 @@ final class ApiCluster implements AutoCloseable {
         new OnlineBackup(configuration.clusterId(), !useTls, 1, dataDirectory)
                 .copyStoredCheckpoint(backup, (_, _) -> {});
         return new ApiCluster(
-                directory.resolve("restored"), 1, restoreWithTls, Set.of(), httpSettings, (replicaId, target) -> {
+                directory.resolve("restored"),
+                1,
+                restoreWithTls,
+                Set.of(),
+                httpSettings,
+                (replicaId, target) -> {
                     if (useTls && !restoreWithTls) {
                         CredentialIssuer.markRestoredReplica(directory.resolve("restored"), replicaId);
                     }
                     BackupReader.restore(backup, target, (_, _) -> {});
-                });
+                },
+                FormatVersion.CURRENT);
     }
 
     Server getServer(int replicaId) {

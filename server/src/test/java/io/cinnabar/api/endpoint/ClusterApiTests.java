@@ -221,7 +221,7 @@ class ClusterApiTests {
     private static void checkMetrics(ApiClient client) throws Exception {
         await().untilAsserted(() -> assertThat(client.get("/metrics").response().body())
                 .contains(
-                        "cinnabar_request_duration_seconds_count{kind=\"command\"} 2\n",
+                        "cinnabar_request_duration_seconds_count{kind=\"command\"} 3\n",
                         "cinnabar_proposals_pending 0.0")
                 .containsPattern("cinnabar_wal_fsync_duration_seconds_count [1-9]")
                 .containsPattern("cinnabar_peer_round_trip_time_seconds_count\\{peer=\"3\"} [1-9]"));

@@ -9,6 +9,7 @@ import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.BookingId;
 import java.io.IOException;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Which requests share an Idempotency-Key. */
@@ -147,6 +147,9 @@ class IdempotencyKeyTests {
 
     @Test
     void anUpperCaseUuidOfAnEarlierReleaseFindsItsResultAfterEnablingTls() throws Exception {
+        cluster.close();
+        cluster = ApiCluster.startAtVersion(directory.resolve("earlier"), false, FormatVersion.V7);
+        cluster.connect(1, null).loadDeparture("IC1");
         String timeBasedKey = UPPER_CASE_KEY.replace("-41D3-", "-11D3-");
         try (CinnabarClient binary = cluster.connectBinary("client.properties")) {
             new NamedInventory(OperationSubmitter.forClient(binary, Duration.ofMinutes(10)), 1 << 20)
@@ -154,6 +157,7 @@ class IdempotencyKeyTests {
                     .join()
                     .requireValue();
         }
+        cluster.finalizeUpgrade();
         cluster.enableTls();
         assertThat(sell(connectSeller(), timeBasedKey).get("id").asString())
                 .isEqualTo(hashAsSent(timeBasedKey).toString());
@@ -205,7 +209,6 @@ class IdempotencyKeyTests {
     }
 
     @Test
-    @ExpectedToFail("any seller can compute the booking id of a key that it can predict")
     void aSellerCannotMakeThePredictableKeyOfAnotherFail() throws Exception {
         cluster.enableTls();
         String sale =
@@ -274,7 +277,7 @@ class IdempotencyKeyTests {
         return hashWithScope("", key);
     }
 
-    private static UUID hashWithScope(String scope, String key) throws GeneralSecurityException {
+    static UUID hashWithScope(String scope, String key) throws GeneralSecurityException {
         ByteBuffer hash =
                 ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest((scope + "\n" + key).getBytes(UTF_8)));
         return new UUID(hash.getLong(), hash.getLong());

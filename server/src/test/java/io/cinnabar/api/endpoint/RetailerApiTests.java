@@ -10,10 +10,12 @@ import io.cinnabar.client.feed.EventFeed;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.client.named.TripSearch;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingScan;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.wire.Role;
@@ -26,7 +28,9 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -208,6 +212,28 @@ class RetailerApiTests {
         issuer.updateLimits("slow", _ -> new RetailLimits(100_000, 0));
         await().until(() -> IntStream.range(0, 20)
                 .allMatch(_ -> slow.get("/v1/stations").response().statusCode() == 200));
+    }
+
+    @Test
+    void aFrameAboveTheBurstIsAnsweredInParts() throws IOException {
+        int rate = 40;
+        int count = rate + 10;
+        issueToken("bursty", new RetailLimits(rate, 0));
+        admin.loadDeparture("B1");
+        LegRange range = new LegRange(new DepartureId("B1", DATE), 0, 1);
+        Operation<?> read = new Query.GetAvailability(List.of(range));
+        Command.Cancel cancel = new Command.Cancel(new BookingReference(new BookingId(0, 1), range.departure()));
+        try (CinnabarClient client = cluster.connectBinary("client-bursty.properties")) {
+            for (Operation<?> operation : List.of(read, cancel)) {
+                // A dependent action runs on the I/O thread, so its requests share a frame.
+                List<CompletableFuture<?>> results = client.submit(read)
+                        .thenApply(_ -> Stream.<CompletableFuture<?>>generate(() -> client.submit(operation))
+                                .limit(count)
+                                .toList())
+                        .join();
+                results.forEach(CompletableFuture::join);
+            }
+        }
     }
 
     private static ApiClient issueToken(String name, RetailLimits limits) throws IOException {

@@ -5,7 +5,6 @@ import io.cinnabar.protocol.wire.Role;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Maps tokens to roles. Immutable: a reload makes a new one. */
@@ -26,14 +25,18 @@ public interface Authenticator {
         return true;
     }
 
+    /** Returns the highest number of requests that {@link #tryAdmitRequests} admits at once. */
+    default int getBurstCount(String tokenName) {
+        return Integer.MAX_VALUE;
+    }
+
     /** Returns whether a token with this {@link TokenEntry#hash} is accepted. */
     boolean acceptsHash(String tokenHash);
 
     /** Accepts exactly {@code entries}. The lookup compares hashes, so its timing reveals nothing about a token. */
-    static Authenticator create(List<TokenEntry> entries) {
+    static Authenticator create(List<TokenEntry> entries, RetailerRates rates) {
         Map<String, TokenEntry> entriesByHash = new HashMap<>();
         entries.forEach(entry -> entriesByHash.put(entry.hash(), entry));
-        Map<String, RequestRateLimiter> limiters = new ConcurrentHashMap<>();
         return new Authenticator() {
             @Override
             public @Nullable Role findRole(String token) {
@@ -57,16 +60,20 @@ public interface Authenticator {
                 if (limits == null) {
                     return name;
                 }
-                String caller = CallerNames.formatRetailer(name, limits.heldSeats());
-                limiters.computeIfAbsent(
-                        caller, _ -> new RequestRateLimiter(limits.requestsPerSecond(), System.nanoTime()));
-                return caller;
+                rates.setRate(name, limits.requestsPerSecond());
+                return CallerNames.formatRetailer(name, limits.heldSeats());
             }
 
             @Override
             public boolean tryAdmitRequests(String tokenName, int requestCount) {
-                RequestRateLimiter limiter = limiters.get(tokenName);
+                RequestRateLimiter limiter = rates.findLimiter(tokenName);
                 return limiter == null || limiter.tryAcquire(requestCount, System.nanoTime());
+            }
+
+            @Override
+            public int getBurstCount(String tokenName) {
+                RequestRateLimiter limiter = rates.findLimiter(tokenName);
+                return limiter == null ? Integer.MAX_VALUE : limiter.getBurstCount();
             }
 
             @Override

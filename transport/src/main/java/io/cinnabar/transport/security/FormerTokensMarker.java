@@ -6,7 +6,7 @@ import java.nio.file.Path;
 
 /**
  * Records that a cluster without TLS has the state of one that may have had tokens, whose names scope the stored
- * idempotency keys. New keys get those scopes too, so it never becomes obsolete. It is in each replica's security directory, and for successors in the cluster's directory.
+ * idempotency keys. New keys get those scopes too. From format version 8, a replica copies it to the replicated state. It is in each replica's security directory, and for successors in the cluster's directory.
  */
 public final class FormerTokensMarker {
     private static final String FILE_NAME = "had-tokens";

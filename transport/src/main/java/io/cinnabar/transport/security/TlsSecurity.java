@@ -38,9 +38,10 @@ final class TlsSecurity implements ServerSecurity {
                         directory.resolve(SecurityFiles.CA_CERTIFICATE)),
                 texts -> TlsContexts.create(
                         Credential.parse(texts.getFirst()), Credential.parseCertificate(texts.getLast()), subject));
+        RetailerRates rates = new RetailerRates();
         this.authenticator = new Reloadable<>(
                 List.of(directory.resolve(SecurityFiles.TOKENS)),
-                texts -> Authenticator.create(TokenEntry.parseFile(texts.getFirst())));
+                texts -> Authenticator.create(TokenEntry.parseFile(texts.getFirst()), rates));
     }
 
     static ServerSecurity start(Path directory, ReplicaSubject subject) throws IOException {

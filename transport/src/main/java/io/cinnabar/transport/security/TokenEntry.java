@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 public record TokenEntry(
         String name, Role role, String hash, @Nullable RetailLimits limits) {
     /** Leaves room for a limit in the {@link CallerNames caller}. */
-    private static final int MAX_RETAILER_NAME_LENGTH = 56;
+    public static final int MAX_RETAILER_NAME_LENGTH = 56;
 
     private static final String FILE_HEADER = "cinnabar-tokens 1";
-    private static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,63}";
+    static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,63}";
     private static final String HASH_PATTERN = "[0-9a-f]{64}";
     private static final Pattern LINE = Pattern.compile(
             "(" + NAME_PATTERN + ")\\s+(\\w+)\\s+(" + HASH_PATTERN + ")(?:\\s+([0-9]{1,6})\\s+([0-9]{1,6}))?");

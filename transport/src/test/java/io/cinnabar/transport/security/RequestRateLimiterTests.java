@@ -2,6 +2,7 @@ package io.cinnabar.transport.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.protocol.CallerNames;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -17,9 +18,24 @@ class RequestRateLimiterTests {
     }
 
     @Test
-    void largeBatchPassesAndIsPaidForAfterwards() {
-        assertThat(limiter.tryAcquire(40, 0)).isTrue();
-        assertThat(limiter.tryAcquire(1, 3 * SECOND)).isFalse();
-        assertThat(limiter.tryAcquire(1, 4 * SECOND)).isTrue();
+    void aBatchNeverOverdrawsTheBalance() {
+        assertThat(limiter.tryAcquire(11, 60 * SECOND)).isFalse();
+        assertThat(limiter.tryAcquire(8, 60 * SECOND)).isTrue();
+        assertThat(limiter.tryAcquire(3, 60 * SECOND)).isFalse();
+        assertThat(limiter.tryAcquire(3, 61 * SECOND)).isTrue();
+    }
+
+    @Test
+    void aReloadOfTheTokensKeepsTheBalance() {
+        RetailerRates rates = new RetailerRates();
+        String callerName = CallerNames.formatRetailer("shop", 0);
+        rates.setRate("shop", 10);
+        RequestRateLimiter first = rates.findLimiter(callerName);
+        assertThat(first.tryAcquire(10, 0)).isTrue();
+
+        rates.setRate("shop", 20);
+
+        assertThat(rates.findLimiter(callerName)).isSameAs(first);
+        assertThat(first.getBurstCount()).isEqualTo(20);
     }
 }
