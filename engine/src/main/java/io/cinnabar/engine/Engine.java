@@ -10,10 +10,12 @@ import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.partition.State;
 import io.cinnabar.engine.scheduler.Dispatcher;
 import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.engine.spill.SpillStore;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
+import io.cinnabar.storage.file.FileSystem;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,6 +41,7 @@ public final class Engine implements AutoCloseable {
     private final EngineExecutors executors;
     private final State state = new State();
     private final ChainLoader chains = new ChainLoader(state);
+    private final SpillStore spillStore;
     private volatile @Nullable DetailsStore details;
     private @Nullable PartitionInstaller installer;
     private @Nullable Dispatcher dispatcher;
@@ -48,6 +51,15 @@ public final class Engine implements AutoCloseable {
 
     /** Creates an engine that has no capacity until it is started. */
     public Engine(Supplier<StateMachine> stateMachines, EngineSettings settings, EngineExecutors executors) {
+        this(stateMachines, settings, executors, null);
+    }
+
+    /** What execution produces beyond its share of the heap goes to {@code spillDirectory}, or else to native memory. */
+    public Engine(
+            Supplier<StateMachine> stateMachines,
+            EngineSettings settings,
+            EngineExecutors executors,
+            @Nullable FileSystem spillDirectory) {
         if (executors.workers().size() < settings.workerCount()) {
             throw new IllegalArgumentException("workerCount=%d exceeds the %d worker executors"
                     .formatted(settings.workerCount(), executors.workers().size()));
@@ -56,6 +68,7 @@ public final class Engine implements AutoCloseable {
         indexBuilders = new StateMachinePool(stateMachines);
         this.settings = settings;
         this.executors = executors;
+        spillStore = new SpillStore(spillDirectory, settings.getMaxOutputHeapBytes());
     }
 
     /** Sets where events go, before the engine is started. By default they are discarded. */
@@ -71,7 +84,9 @@ public final class Engine implements AutoCloseable {
     /** Starts with an empty state at {@code point}. The caller closes {@code detailsStore}, after the engine. */
     public void start(LogPoint point, int stateFormatVersion, DetailsStore detailsStore) {
         PartitionInstaller installed = PartitionInstaller.createInstalled(state);
-        start(new Dispatcher.Origin(point, state, detailsStore, events, installed, (_, _) -> {}), stateFormatVersion);
+        start(
+                new Dispatcher.Origin(point, state, detailsStore, events, spillStore, installed, (_, _) -> {}),
+                stateFormatVersion);
     }
 
     /**
@@ -87,7 +102,9 @@ public final class Engine implements AutoCloseable {
                 point.index(),
                 partition -> buildIndexes(partition, point.logTime()),
                 () -> executors.core().execute(this::reportInstalled));
-        start(new Dispatcher.Origin(point, state, detailsStore, events, pending, source), stateFormatVersion);
+        start(
+                new Dispatcher.Origin(point, state, detailsStore, events, spillStore, pending, source),
+                stateFormatVersion);
         return pending;
     }
 
@@ -170,9 +187,12 @@ public final class Engine implements AutoCloseable {
 
     /** Ends the {@link StateMachine#isSnapshotScan snapshot scans} that retain overwritten lines. */
     public void closeScanSnapshots() {
-        if (dispatcher != null) {
-            dispatcher.getScans().closeSnapshots();
-        }
+        closeScanSnapshots(Long.MAX_VALUE);
+    }
+
+    /** Is {@link #closeScanSnapshots()} for the snapshots at or before {@code maxIndex}. Returns whether there were any. */
+    public boolean closeScanSnapshots(long maxIndex) {
+        return dispatcher != null && dispatcher.getScans().closeSnapshots(maxIndex);
     }
 
     /** Returns the installer of a started engine, which also tells which partitions are pending. */
@@ -196,6 +216,11 @@ public final class Engine implements AutoCloseable {
     public MemoryUsage getMemoryUsage() {
         DetailsStore store = details;
         return state.getUsage(store == null ? 0 : store.getLiveBytes());
+    }
+
+    /** Thread-safe. */
+    public SpillStore getSpillStore() {
+        return spillStore;
     }
 
     /** Returns the space of each partition. Thread-safe. */
@@ -226,7 +251,11 @@ public final class Engine implements AutoCloseable {
      */
     @Override
     public void close() {
+        boolean wasClosed = state.isClosed();
         state.close();
+        if (!wasClosed) {
+            spillStore.close();
+        }
         closeScanSnapshots();
     }
 

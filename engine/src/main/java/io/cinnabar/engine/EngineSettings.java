@@ -112,6 +112,11 @@ public record EngineSettings(
                 maxReadResultBytes);
     }
 
+    /** Returns the heap for events and releases of details. It exceeds what the windows admit of ordinary commands. */
+    public long getMaxOutputHeapBytes() {
+        return Math.min(2 * loadingWindowBytes, Runtime.getRuntime().maxMemory() / 8);
+    }
+
     /** Returns a number of requests in flight at which {@code activeCount} workers are active, on any machine. */
     public long countRequestsForWorkers(int activeCount) {
         return (long) BACKLOG_FACTOR * activeCount * requestsPerWorker;

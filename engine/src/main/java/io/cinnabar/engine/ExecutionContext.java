@@ -45,6 +45,16 @@ public interface ExecutionContext {
      */
     void readDetails(long id, int length, ByteWriter result);
 
+    /** Returns 0, or the position at which a snapshot scan continues this segment. */
+    default int getScanPosition() {
+        return 0;
+    }
+
+    /** Ends the page of a snapshot scan, and has the next one continue this segment at a positive {@code position}. */
+    default void continueScanAt(int position) {
+        throw new IllegalStateException("only a snapshot scan can continue at position=" + position);
+    }
+
     /** Returns the ASCII name of the command's token, or an empty array. The caller must not modify it. */
     byte[] getCallerName();
 

@@ -82,7 +82,8 @@ public interface StateMachine {
 
     /**
      * Returns whether a valid read asks for a {@link io.cinnabar.protocol.ScanPage}. It is executed once for each segment
-     * of a snapshot, in the background, and cannot read details.
+     * of a snapshot, in the background, and cannot read details. It may {@link ExecutionContext#continueScanAt continue} a
+     * large segment on the next page. Scans whose bodies start with the same byte share their limits.
      */
     default boolean isSnapshotScan(byte[] array, int offset) {
         return false;

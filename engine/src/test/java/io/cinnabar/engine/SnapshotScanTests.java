@@ -2,7 +2,6 @@ package io.cinnabar.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinnabar.engine.details.MemoryDetailsStore;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.Segment;
 import io.cinnabar.engine.scan.SnapshotScans;
@@ -68,6 +67,7 @@ final class SnapshotScanTests {
     private TaskRunner.Seeded runner;
     private Engine engine;
     private long logTime;
+    private long retainedPosition;
 
     @AfterEach
     void closeEngine() {
@@ -155,10 +155,63 @@ final class SnapshotScanTests {
         assertThat(statuses.getLast()).isEqualTo(Status.EXPIRED);
     }
 
+    @Test
+    void stalledScansDelayNoOtherKind() {
+        startEngine(1);
+        for (int scanId = 0; scanId < 64; scanId++) {
+            startScan(scanId, LARGE_ROW_BYTES);
+        }
+
+        startScan(64, SMALL_ROW_BYTES);
+
+        assertThat(readPage(64, SMALL_ROW_BYTES, 0).status()).isEqualTo(Status.MORE);
+    }
+
+    @Test
+    void aReadEndsItsScanAndClosesTheSnapshot() {
+        startEngine(1);
+        startScan(1, LARGE_ROW_BYTES);
+
+        assertThat(readPage(1, LARGE_ROW_BYTES, ScanPage.END_INDEX).status()).isEqualTo(Status.EXPIRED);
+
+        assertThat(retainsOverwrittenLines()).isFalse();
+    }
+
+    @Test
+    void onlyTheScansUpToAnIndexYield() {
+        startEngine(1);
+        startScan(1, LARGE_ROW_BYTES);
+        incrementCounters(1);
+        startScan(2, LARGE_ROW_BYTES);
+
+        assertThat(engine.closeScanSnapshots(1)).isTrue();
+        assertThat(engine.closeScanSnapshots(1)).isFalse();
+
+        assertThat(readPage(1, LARGE_ROW_BYTES, 1).status()).isEqualTo(Status.EXPIRED);
+        assertThat(readPage(2, LARGE_ROW_BYTES, 0).status()).isEqualTo(Status.MORE);
+    }
+
+    @Test
+    void aScanRetainsNoDetails() {
+        startEngine(1);
+        startScan(1, LARGE_ROW_BYTES);
+
+        incrementCounters(1);
+        runner.runAll();
+
+        assertThat(retainedPosition).isEqualTo(engine.getDispatchedPoint().position());
+        assertThat(retainsOverwrittenLines()).isTrue();
+    }
+
     private void startEngine(int seed) {
         runner = new TaskRunner.Seeded(seed, EngineSettings.TINY.workerCount());
         engine = new Engine(CounterMachine::new, EngineSettings.TINY, runner.getExecutors());
-        engine.start(LogPoint.ORIGIN, FormatVersion.CURRENT, new MemoryDetailsStore());
+        engine.start(LogPoint.ORIGIN, FormatVersion.CURRENT, new DiscardingDetailsStore() {
+            @Override
+            public void setRetainedPosition(long position) {
+                retainedPosition = position;
+            }
+        });
         incrementCounters(1);
     }
 

@@ -6,11 +6,20 @@ import io.cinnabar.protocol.events.EventBlockBuilder;
 import io.cinnabar.protocol.events.EventCursor;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Turns applied entries into blocks, and appends them. One background task at a time uses it. */
+/** Turns applied entries into blocks, and appends each as it fills. One background task at a time uses it. */
 final class EntryEncoder {
     /** {@code start} is the end of the previous entry. */
     record AppliedEntry(EventCursor start, long logTime, EntryEvents events) {
+        /** The memory of an entry without events. */
+        private static final int ENTRY_BYTES = 96;
+
+        long getByteCount() {
+            return ENTRY_BYTES + events.getByteCount();
+        }
+
         EventCursor getEnd() {
             return EventCursor.createAfterEntry(start.index() + 1, logTime);
         }
@@ -20,10 +29,12 @@ final class EntryEncoder {
     private final FeedSettings settings;
     private final BlockAppender appender;
 
-    /** Is empty after each task, unless the disk is full. */
-    private final ArrayDeque<EventBlock> unwrittenBlocks = new ArrayDeque<>();
+    // Both are empty after each task, unless the disk is full.
+    private final ArrayDeque<AppliedEntry> unencodedEntries = new ArrayDeque<>();
+    private @Nullable EventBlock unwrittenBlock;
 
-    private long unwrittenBytes;
+    /** Whether the builder has the start of the first of {@link #unencodedEntries}. */
+    private boolean isEntryBegun;
 
     /** At first, no entry continues it. */
     private EventBlockBuilder builder = new EventBlockBuilder(EventCursor.createAfterEntry(-1, 0));
@@ -34,15 +45,48 @@ final class EntryEncoder {
         appender = new BlockAppender(context);
     }
 
-    /** Writes the blocks that a full disk has refused and then {@code entries}. Returns the bytes that it still refuses. */
+    /** Writes what a full disk has refused and then {@code entries}. Returns the bytes that it still refuses. */
     long writeEntries(List<AppliedEntry> entries) {
+        unencodedEntries.addAll(entries);
+        while (tryAppendBlock()) {
+            fillBlock();
+            if (builder.getLength() == 0) {
+                return 0;
+            }
+            unwrittenBlock = builder.takeBlock();
+        }
+        return Objects.requireNonNull(unwrittenBlock).getEncodedLength()
+                + unencodedEntries.stream()
+                        .mapToLong(AppliedEntry::getByteCount)
+                        .sum();
+    }
+
+    /** Deletes all events, with those that are not written. */
+    void discardEvents() {
+        files.deleteFiles(_ -> true);
+        unwrittenBlock = null;
+        while (!unencodedEntries.isEmpty()) {
+            removeEntry();
+        }
+    }
+
+    private boolean tryAppendBlock() {
+        if (unwrittenBlock != null && appender.tryAppend(unwrittenBlock)) {
+            unwrittenBlock = null;
+        }
+        return unwrittenBlock == null;
+    }
+
+    /** Adds events to the empty builder, until it is full or the next entry does not continue it. */
+    private void fillBlock() {
         EventCursor storedEnd = EventCursor.ORIGIN;
-        for (AppliedEntry entry : entries) {
+        for (; !unencodedEntries.isEmpty(); removeEntry()) {
+            AppliedEntry entry = unencodedEntries.getFirst();
             if (!entry.events().isRecorded()) {
                 // The gap tells a consumer that changes are missing; an entry without events would hide them.
                 continue;
             }
-            if (!entry.start().equals(builder.getEnd())) {
+            if (!isEntryBegun && !entry.start().equals(builder.getEnd())) {
                 // A replay emits again what the files may have.
                 if (storedEnd.isBefore(entry.getEnd())) {
                     storedEnd = files.findContiguousEnd(entry.start());
@@ -50,44 +94,24 @@ final class EntryEncoder {
                 if (!storedEnd.isBefore(entry.getEnd())) {
                     continue;
                 }
-                queueBlock();
+                if (builder.getLength() > 0) {
+                    return;
+                }
                 builder = new EventBlockBuilder(entry.start());
             }
-            encodeEntry(entry);
-        }
-        queueBlock();
-        return appendBlocks();
-    }
-
-    /** Deletes all events, with those that are not written. */
-    void discardEvents() {
-        files.deleteFiles(_ -> true);
-        unwrittenBlocks.clear();
-        unwrittenBytes = 0;
-    }
-
-    private void encodeEntry(AppliedEntry entry) {
-        builder.beginEntry(entry.logTime());
-        entry.events().visitEvents((callerName, key, array, offset, length) -> {
-            if (builder.getLength() >= settings.blockBytes()) {
-                queueBlock();
+            if (!isEntryBegun) {
+                isEntryBegun = true;
+                builder.beginEntry(entry.logTime());
             }
-            builder.addEvent(callerName, key, array, offset, length);
-        });
-        builder.endEntry();
-    }
-
-    private void queueBlock() {
-        if (builder.getLength() > 0) {
-            unwrittenBlocks.add(builder.takeBlock());
-            unwrittenBytes += unwrittenBlocks.getLast().getEncodedLength();
+            if (!entry.events().copyEvents(builder, settings.blockBytes())) {
+                return;
+            }
+            builder.endEntry();
         }
     }
 
-    private long appendBlocks() {
-        while (!unwrittenBlocks.isEmpty() && appender.tryAppend(unwrittenBlocks.getFirst())) {
-            unwrittenBytes -= unwrittenBlocks.removeFirst().getEncodedLength();
-        }
-        return unwrittenBytes;
+    private void removeEntry() {
+        unencodedEntries.removeFirst().events().close();
+        isEntryBegun = false;
     }
 }

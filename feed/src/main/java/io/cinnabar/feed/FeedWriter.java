@@ -19,9 +19,6 @@ final class FeedWriter {
 
     private static final long FULL_DISK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** The memory of a queued entry without events. */
-    private static final int ENTRY_BYTES = 96;
-
     private final FeedContext context;
     private final EntryEncoder encoder;
     private final Runnable writeListener;
@@ -32,7 +29,7 @@ final class FeedWriter {
     private long queuedBytes;
     private long writingBytes;
 
-    /** The blocks that a full disk has refused, and that the next write repeats. */
+    /** The events that a full disk has refused, and that the next write repeats. */
     private long refusedBytes;
 
     private long unsyncedBytes;
@@ -113,9 +110,11 @@ final class FeedWriter {
         if (!events.isRecorded()) {
             context.start.advanceTo(appendedCursor);
         }
-        if (generation != divergedGeneration) {
+        if (generation == divergedGeneration) {
+            events.close();
+        } else {
             queuedEntries.add(entry);
-            queuedBytes += ENTRY_BYTES + events.getByteCount();
+            queuedBytes += entry.getByteCount();
             startTasks();
         }
     }
@@ -125,6 +124,7 @@ final class FeedWriter {
         divergedGeneration = generation;
         isDiverged = true;
         isDiscardDue = true;
+        queuedEntries.forEach(entry -> entry.events().close());
         queuedEntries.clear();
         queuedBytes = 0;
         context.writtenCursor = null;

@@ -31,18 +31,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Replaces the definition of a command's departure. Stops are matched by the command or by code, and seats by label, so indexes may
  * change; live bookings, blocked seats and cancelled stops follow. This is rare, and takes time proportional to the bookings.
  */
 final class DefinitionReplacement {
+    /** In place of a gender's code. */
+    private static final byte UNUSED = -1;
+
     private final StoredDeparture departure;
     private final BookingDraft booking;
     private final EventEmitter events;
     private final DepartureDefinition oldDefinition;
     private final DepartureDefinition newDefinition;
-    private final List<Integer> liveShares = new ArrayList<>();
+    private final IntArrayList liveShares = new IntArrayList();
 
     /** The new index of each old stop, or {@link StopMatcher#DROPPED}. */
     private final int[] newStops;
@@ -62,7 +66,7 @@ final class DefinitionReplacement {
         BookingTable table = departure.getBookings();
         table.forEachShare(share -> {
             if (table.isLive(share)) {
-                liveShares.add(share);
+                liveShares.addInt(share);
             }
         });
         newStops = workspace.request.opcode == Opcode.REPLACE_DEPARTURE
@@ -75,11 +79,10 @@ final class DefinitionReplacement {
     /** Returns false unless each assignment names another line of a live booking, with its version and seat count. */
     boolean assignSeats(List<SeatAssignment> assignments) {
         BookingTable table = departure.getBookings();
-        Map<BookingId, Integer> shares = new HashMap<>();
-        liveShares.forEach(share -> shares.put(new BookingId(table.getIdHigh(share), table.getIdLow(share)), share));
+
         for (SeatAssignment assignment : assignments) {
-            Integer share = shares.get(assignment.id());
-            if (share == null) {
+            int share = table.find(assignment.id().high(), assignment.id().low());
+            if (share == BookingTable.NOT_FOUND || !table.isLive(share)) {
                 return false;
             }
             table.read(share, booking);
@@ -109,7 +112,8 @@ final class DefinitionReplacement {
         }
         BitSet occupied = new BitSet();
         TrainLayout layout = TrainLayout.from(newDefinition.coaches());
-        Map<Integer, Integer> genderCodes = new HashMap<>();
+        byte[] genderCodes = new byte[Limits.MAX_SEATS_PER_DEPARTURE * Limits.MAX_STOPS];
+        Arrays.fill(genderCodes, UNUSED);
         for (int share : liveShares) {
             for (Line line : readNewLines(share)) {
                 if (!enterCompartments(line, layout, genderCodes)) {
@@ -130,7 +134,7 @@ final class DefinitionReplacement {
     }
 
     /** Records the line's gender in {@code genderCodes}, by compartment and leg. Returns false if that breaks any line's terms. */
-    private static boolean enterCompartments(Line line, TrainLayout layout, Map<Integer, Integer> genderCodes) {
+    private static boolean enterCompartments(Line line, TrainLayout layout, byte[] genderCodes) {
         int[] compartments = line.listSeats().stream()
                 .mapToInt(seat -> layout.findCompartment(layout.toNumber(seat)))
                 .distinct()
@@ -141,9 +145,11 @@ final class DefinitionReplacement {
                 return false;
             }
             for (int leg = line.fromStop; compartment >= 0 && leg < line.toStop; leg++) {
-                if (genderCodes.computeIfAbsent(compartment * Limits.MAX_STOPS + leg, _ -> code) != code) {
+                int index = compartment * Limits.MAX_STOPS + leg;
+                if (genderCodes[index] != UNUSED && genderCodes[index] != code) {
                     return false;
                 }
+                genderCodes[index] = (byte) code;
             }
         }
         return !line.isWholeCompartment()

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Queries {
     private static final int MAX_COLUMN_COUNT = Limits.MAX_SEATS_PER_DEPARTURE / Long.SIZE;
 
+    /** A page of bookings ends with the one that takes it to this size, apart from the last definition. */
+    private static final int SCAN_PAGE_BYTES = 128 * 1024;
+
     private final Workspace workspace;
     private final Request request;
     private final DeclaredDepartures departures;
@@ -165,21 +168,34 @@ final class Queries {
         return null;
     }
 
-    /** Writes one segment's part of a {@link BookingScan}. */
+    /** Writes one segment's part of a {@link BookingScan}, or as much of it as fits into the page that {@code result} has. */
     @Nullable
     Cause readAllBookings(ByteWriter result) {
         BookingTable table = departures.get(0).getBookings();
-        if (departures.getHeader(0).exists() && table.hasLiveShare()) {
-            int lengthOffset = result.reserve(Integer.BYTES);
-            departures.getHeader(0).writeDefinition(result);
-            Bytes.putInt(result.getArray(), lengthOffset, result.getLength() - lengthOffset - Integer.BYTES);
-            table.forEachShare(share -> {
-                if (table.isLive(share)) {
-                    table.read(share, workspace.booking);
-                    encoder.writeBooking(result, false);
-                    encoder.writeBookingTrailer(result);
-                }
-            });
+        int position = departures.getContext().getScanPosition();
+        if (!departures.getHeader(0).exists() || (position == 0 && !table.hasLiveShare())) {
+            return null;
+        }
+        int lengthOffset = result.reserve(Integer.BYTES);
+        departures.getHeader(0).writeDefinition(result);
+        int bookingsOffset = result.getLength();
+        int definitionBytes = bookingsOffset - lengthOffset - Integer.BYTES;
+        Bytes.putInt(result.getArray(), lengthOffset, definitionBytes);
+        int endOffset = Math.max(bookingsOffset + 1, definitionBytes + SCAN_PAGE_BYTES);
+        int nextPosition = table.visitShares(position, share -> {
+            if (!table.isLive(share)) {
+                return true;
+            }
+            if (result.getLength() >= endOffset) {
+                return false;
+            }
+            table.read(share, workspace.booking);
+            encoder.writeBooking(result, false);
+            encoder.writeBookingTrailer(result);
+            return true;
+        });
+        if (nextPosition > 0) {
+            departures.getContext().continueScanAt(nextPosition);
         }
         return null;
     }

@@ -7,6 +7,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.ScanPage;
 import io.cinnabar.protocol.Varints;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.Limits;
@@ -146,7 +147,7 @@ final class QueryHandlers {
         void parse(Request request, ByteReader reader) {
             request.filter = DepartureFilter.read(reader);
             if (request.opcode.isSnapshotScan()) {
-                Request.checkRange("pageIndex", reader.readInt(), 0, Integer.MAX_VALUE);
+                Request.checkRange("pageIndex", reader.readInt(), ScanPage.END_INDEX, Integer.MAX_VALUE);
             }
         }
 
@@ -165,7 +166,7 @@ final class QueryHandlers {
     static final class ScanBookings extends PublicQueryHandler {
         @Override
         void parse(Request request, ByteReader reader) {
-            Request.checkRange("pageIndex", reader.readInt(), 0, Integer.MAX_VALUE);
+            Request.checkRange("pageIndex", reader.readInt(), ScanPage.END_INDEX, Integer.MAX_VALUE);
         }
 
         @Override

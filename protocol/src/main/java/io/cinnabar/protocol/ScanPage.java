@@ -10,12 +10,15 @@ import java.util.function.Function;
  * id of the scan, and ends with the i32 index of a page. Index 0 starts the scan, and all reads go to one replica.
  *
  * <pre>
- * result  u8 {@link Status}, the cursor, then per segment: i32 length, the state machine's result
+ * result  u8 {@link Status}, the cursor, then per segment or part of one: i32 length, the state machine's result
  * </pre>
  *
  * @param cursor after the events of the snapshot's last entry, if the status is {@link Status#MORE} or {@link Status#LAST}
  */
 public record ScanPage<T>(Status status, EventCursor cursor, List<T> rows) {
+    /** In place of a page's index: ends the scan, and so frees its snapshot. The status is {@link Status#EXPIRED}. */
+    public static final int END_INDEX = -1;
+
     /** Sent by ordinal. */
     public enum Status {
         /** The page is not ready. Repeat the read. */

@@ -35,6 +35,11 @@ public interface RecoveryHost {
         return openSnapshot();
     }
 
+    /** Ends clients' scans of the snapshots at or before {@code maxIndex}, and returns whether there were any. */
+    default boolean closeScanSnapshots(long maxIndex) {
+        return false;
+    }
+
     /** Returns the bytes of the state's lines that changed after {@code baseIndex}. Thread-safe; takes milliseconds. */
     long countChangedBytes(long baseIndex);
 

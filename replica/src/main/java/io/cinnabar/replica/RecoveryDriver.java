@@ -167,6 +167,11 @@ final class RecoveryDriver {
         }
 
         @Override
+        public boolean closeScanSnapshots(long maxIndex) {
+            return applier.getEngine().closeScanSnapshots(maxIndex);
+        }
+
+        @Override
         public MemoryUsage getMemoryUsage() {
             return applier.getEngine().getMemoryUsage();
         }

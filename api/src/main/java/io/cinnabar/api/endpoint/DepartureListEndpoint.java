@@ -12,6 +12,7 @@ import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the cluster's departures. */
@@ -24,6 +25,7 @@ final class DepartureListEndpoint {
             @Nullable String nextCursor) {}
 
     private final DepartureLister lister;
+    private final Semaphore listPermits = StreamedList.createPermits();
 
     DepartureListEndpoint(DepartureLister lister) {
         this.lister = lister;
@@ -45,8 +47,9 @@ final class DepartureListEndpoint {
                             "departures",
                             lister.openCursor(filter, request.eventLoop()),
                             NamedDepartureSummary::from,
-                            request.eventLoop())
-                    .readPart();
+                            request.eventLoop(),
+                            listPermits)
+                    .startResponse();
         }
         int limit = DepartureEndpoints.parseLimit(request);
         request.memory().reserve(limit * MAX_ROW_BYTES);

@@ -14,18 +14,20 @@ import io.cinnabar.protocol.events.EventCursor;
 import io.cinnabar.protocol.wire.Role;
 import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the change feed and the export. */
 final class FeedEndpoints {
-    /** The heap of a typical event with its names. */
-    private static final int EVENT_BYTES = 2048;
+    /** An idle cluster's log time lags by up to this, so a client's present must not count as the future. */
+    private static final Duration MAX_LOG_TIME_LAG = Duration.ofSeconds(2);
 
     private static final Duration MAX_WAIT = Duration.ofSeconds(30);
     private static final Pattern WAIT = Pattern.compile("([0-9]{1,5})(ms|s)");
@@ -37,6 +39,7 @@ final class FeedEndpoints {
 
     private final OperationSubmitter submitter;
     private final EventFeed feed;
+    private final Semaphore exportPermits = StreamedList.createPermits();
     private final Semaphore waitPermits = new Semaphore(MAX_WAITING_COUNT);
 
     FeedEndpoints(OperationSubmitter submitter, long cacheCapacityBytes) {
@@ -54,15 +57,21 @@ final class FeedEndpoints {
     private CompletableFuture<Response> readEvents(Request request) {
         int limit = DepartureEndpoints.parseLimit(request);
         Duration wait = parseWait(request.findQueryParameter("wait"));
-        request.memory().reserve(limit * EVENT_BYTES);
+
         EventFeed loopFeed = feed.withExecutor(request.eventLoop());
-        CompletableFuture<EventCursor> start = findStart(request, loopFeed);
+        Function<EventFeed, CompletableFuture<EventCursor>> start = parseStart(request, wait);
+        long deadlineNanos = System.nanoTime() + wait.toNanos();
         int permitCount = wait.isZero() ? 0 : 1;
         if (!waitPermits.tryAcquire(permitCount)) {
             throw new ProblemException(
                     ProblemType.OVERLOADED, "%d requests already wait for events".formatted(MAX_WAITING_COUNT));
         }
-        return start.thenCompose(after -> loopFeed.readPage(after, limit, wait))
+        return start.apply(loopFeed)
+                .thenCompose(after -> loopFeed.readPage(
+                        after,
+                        limit,
+                        Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime())),
+                        request.memory()::reserve))
                 .whenComplete((_, _) -> waitPermits.release(permitCount))
                 .thenApply(page -> Response.createJson(
                         new PageBody(page.events(), page.nextCursor().toString(), page.isCurrent())))
@@ -75,25 +84,31 @@ final class FeedEndpoints {
                         "bookings",
                         new BookingExport(submitter).openCursor(request.eventLoop()),
                         BookingExport::describeBooking,
-                        request.eventLoop())
-                .readPart();
+                        request.eventLoop(),
+                        exportPermits)
+                .startResponse();
     }
 
-    private static CompletableFuture<EventCursor> findStart(Request request, EventFeed feed) {
+    private static Function<EventFeed, CompletableFuture<EventCursor>> parseStart(Request request, Duration wait) {
         String after = request.findQueryParameter("after");
         String since = request.findQueryParameter("since");
         if (since == null) {
             return switch (after) {
-                case null -> feed.findOldestCursor();
-                case "latest" -> feed.findLatestCursor();
-                default -> CompletableFuture.completedFuture(EventCursor.parse(after));
+                case null -> EventFeed::findOldestCursor;
+                case "latest" -> EventFeed::findLatestCursor;
+                default -> {
+                    EventCursor cursor = EventCursor.parse(after);
+                    yield _ -> CompletableFuture.completedFuture(cursor);
+                }
             };
         }
         if (after != null) {
             throw new IllegalArgumentException("after and since exclude each other");
         }
         try {
-            return feed.findCursorAt(OffsetDateTime.parse(since).toInstant());
+            Instant time = Instant.ofEpochMilli(
+                    OffsetDateTime.parse(since).toInstant().plusNanos(999_999).toEpochMilli());
+            return feed -> feed.waitForCursorAt(time, wait.plus(MAX_LOG_TIME_LAG));
         } catch (DateTimeException | ArithmeticException e) {
             throw new IllegalArgumentException(
                     "since=%s is not an RFC 3339 time, such as 2027-03-01T00:00:00Z; write + as %%2B".formatted(since));

@@ -246,7 +246,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 && ResponseHeads.permitsKeepAlive(current.head, response);
         HttpResponseStatus status = HttpResponseStatus.valueOf(response.status());
         boolean isHead = current.head.method().equals(HttpMethod.HEAD);
-        if (isHead || response.nextPart() == null) {
+        if (isHead || response.continuation() == null) {
             FullHttpResponse message = new DefaultFullHttpResponse(
                     HttpVersion.HTTP_1_1,
                     status,
@@ -266,7 +266,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private static HttpContent encodePart(Response part) {
         ByteBuf content = Unpooled.wrappedBuffer(part.body());
-        return part.nextPart() == null ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content);
+        return part.continuation() == null ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content);
     }
 
     /** The next part is produced only once the socket has accepted this one. */
@@ -275,17 +275,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         context.writeAndFlush(message).addListener(written -> {
             server.responseBudget().release(part.body().length);
             if (!written.isSuccess() || message instanceof LastHttpContent) {
+                part.abandonRest();
                 finishResponse(context, current, written.isSuccess());
                 return;
             }
             isExecuting = true;
-            Objects.requireNonNull(part.nextPart())
-                    .get()
+            Objects.requireNonNull(part.continuation())
+                    .readPart()
                     .whenComplete((next, failure) -> Transport.tryExecute(context.executor(), () -> {
                         isExecuting = false;
                         if (failure == null && server.responseBudget().tryReserve(next.body().length)) {
                             writePart(context, current, next, encodePart(next));
                         } else {
+                            if (failure == null) {
+                                next.abandonRest();
+                            }
                             LOGGER.debug("ended an incomplete HTTP response", failure);
                             finishResponse(context, current, false);
                         }
@@ -324,6 +328,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (isCommand ? budget.tryReserveBeyondLimit(result.body().length) : budget.tryReserve(result.body().length)) {
             return result;
         }
+        result.abandonRest();
         Response response = describeFailure(
                 current,
                 new ProblemException(

@@ -90,7 +90,7 @@ final class ReadThreads {
     }
 
     private static boolean isLarge(Response response) {
-        return response.body().length > ReadClassifier.MAX_SMALL_RESPONSE_BYTES || response.nextPart() != null;
+        return response.body().length > ReadClassifier.MAX_SMALL_RESPONSE_BYTES || response.continuation() != null;
     }
 
     /** Any other failure, such as overload, says nothing about the size of a response. */

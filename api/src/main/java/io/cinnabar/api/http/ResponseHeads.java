@@ -26,13 +26,13 @@ final class ResponseHeads {
 
     /** HTTP/1.0 has no chunks, so only the end of the connection can delimit a body in several parts. */
     static boolean permitsKeepAlive(HttpRequest request, Response response) {
-        return HttpUtil.isKeepAlive(request) && (response.nextPart() == null || !isVersion10(request));
+        return HttpUtil.isKeepAlive(request) && (response.continuation() == null || !isVersion10(request));
     }
 
     static void addFields(HttpHeaders fields, HttpRequest request, Response response, boolean isKeptAlive) {
         if (response.status() != HttpResponseStatus.NOT_MODIFIED.code()) {
             fields.add(HttpHeaderNames.CONTENT_TYPE, response.contentType());
-            if (response.nextPart() == null) {
+            if (response.continuation() == null) {
                 fields.addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
             } else if (!isVersion10(request) && !request.method().equals(HttpMethod.HEAD)) {
                 fields.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);

@@ -235,7 +235,7 @@ paths:
       security: [{token: [read]}]
       parameters:
         - {name: after, in: query, schema: {type: string}, description: 'The cursor of an event, a page or an export, or `latest`.'}
-        - {name: since, in: query, schema: {$ref: '#/components/schemas/Time'}, description: Starts at this log time instead.}
+        - {name: since, in: query, schema: {$ref: '#/components/schemas/Time'}, description: 'Starts at this log time instead. The request waits for a future time, or gets 400 if that is more than `wait` and 2 s ahead.'}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: wait, in: query, schema: {type: string, pattern: '^[0-9]+(ms|s)$', default: 0s}, description: 'How long to wait if there is no event, up to 30s.'}
       responses:

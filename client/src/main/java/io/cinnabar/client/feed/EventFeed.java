@@ -15,7 +15,6 @@ import io.cinnabar.protocol.inventory.DefinitionLookup;
 import io.cinnabar.protocol.inventory.InventoryEvent;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +28,8 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -47,31 +48,43 @@ public final class EventFeed {
     private static final Duration STREAM_WAIT = Duration.ofSeconds(10);
     private static final int STREAM_PAGE_COUNT = 32_768;
 
-    /** Names take a hundred times the bytes of indexes, so a page with names ends at this many seats for each event asked for. */
-    private static final int MAX_SEATS_PER_EVENT = 32;
+    /** Names take a hundred times the bytes of indexes, so a page with names ends at this much for each event asked for. */
+    private static final int MAX_BYTES_PER_EVENT = 8192;
+
+    /** A replica answers no more at a time. Each may hold 2 MiB until it is decoded. */
+    private static final int MAX_PAGE_READ_COUNT = 64;
+
+    /** What the copies of a feed share. */
+    private record SharedState(DefinitionStore definitions, TaskLimiter pageReads, TaskLimiter definitionReads) {}
 
     private final OperationSubmitter submitter;
-    private final DefinitionStore definitions;
+    private final SharedState shared;
     private final Executor executor;
 
     public EventFeed(CinnabarClient client) {
         this(OperationSubmitter.forClient(client, Duration.ZERO), DEFAULT_CACHE_CAPACITY);
     }
 
-    /** {@code cacheCapacityBytes} bounds the definitions that are kept to give events their names. */
+    /** {@code cacheCapacityBytes} bounds the definitions that are kept to give events their names, and separately those being read. */
     public EventFeed(OperationSubmitter submitter, long cacheCapacityBytes) {
-        this(submitter, new DefinitionStore(cacheCapacityBytes), ForkJoinPool.commonPool());
+        this(
+                submitter,
+                new SharedState(
+                        new DefinitionStore(cacheCapacityBytes),
+                        new TaskLimiter(MAX_PAGE_READ_COUNT),
+                        PageDescriber.createStepLimiter(cacheCapacityBytes)),
+                ForkJoinPool.commonPool());
     }
 
-    private EventFeed(OperationSubmitter submitter, DefinitionStore definitions, Executor executor) {
+    private EventFeed(OperationSubmitter submitter, SharedState shared, Executor executor) {
         this.submitter = submitter;
-        this.definitions = definitions;
+        this.shared = shared;
         this.executor = executor;
     }
 
     /** Returns a feed that shares this one's cache, and that decodes pages and repeats reads on {@code newExecutor}. */
     public EventFeed withExecutor(Executor newExecutor) {
-        return new EventFeed(submitter, definitions, newExecutor);
+        return new EventFeed(submitter, shared, newExecutor);
     }
 
     /** Returns the cursor before the oldest event that is retained. */
@@ -86,21 +99,54 @@ public final class EventFeed {
 
     /** Returns the cursor before the first event at or after {@code time}, or the latest if log time is before that. */
     public CompletableFuture<EventCursor> findCursorAt(Instant time) {
-        return findCursor(Kind.CURSOR_AT_TIME, time.plusNanos(999_999).toEpochMilli());
+        return findCursor(Kind.CURSOR_AT_TIME, toLogTime(time));
+    }
+
+    /**
+     * Is {@link #findCursorAt} once log time has reached {@code time}, so that no earlier event follows the cursor. Fails with
+     * {@link IllegalArgumentException} if that takes longer than {@code wait}.
+     */
+    public CompletableFuture<EventCursor> waitForCursorAt(Instant time, Duration wait) {
+        long deadlineNanos = System.nanoTime() + wait.toNanos();
+        return submitRead(new EventRead(Kind.CURSOR_AT_TIME, EventCursor.ORIGIN, toLogTime(time)), 0)
+                .thenCompose(result -> {
+                    EventCursor cursor = result.block().getStart();
+                    if (result.status() != Status.CURRENT) {
+                        return completedFuture(cursor);
+                    }
+                    long missingMillis = toLogTime(time) - cursor.logTime();
+                    if (missingMillis > TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime())) {
+                        throw new IllegalArgumentException(
+                                "time=%s is after the cluster's time %s; repeat the request once it has passed"
+                                        .formatted(time, Instant.ofEpochMilli(cursor.logTime())));
+                    }
+                    return completedFuture(time)
+                            .thenComposeAsync(
+                                    unused ->
+                                            waitForCursorAt(time, Duration.ofNanos(deadlineNanos - System.nanoTime())),
+                                    createDelayedExecutor(Math.max(POLL_MILLIS, missingMillis)));
+                });
     }
 
     /** Returns up to {@code maxCount} events after {@code after}. If there are none, it waits up to {@code wait}. */
     public CompletableFuture<EventPage<NamedEvent>> readPage(EventCursor after, int maxCount, Duration wait) {
-        return readIndexedPage(after, maxCount, wait)
-                .thenComposeAsync(page -> describePage(limitSeats(page, maxCount)), executor);
+        return readPage(after, maxCount, wait, byteCount -> {});
+    }
+
+    /**
+     * Is {@link #readPage(EventCursor, int, Duration)} for a caller that limits its memory. Once there are events,
+     * {@code memoryReserver} gets the heap that they take with their names, on the executor. The result fails if it throws.
+     */
+    public CompletableFuture<EventPage<NamedEvent>> readPage(
+            EventCursor after, int maxCount, Duration wait, IntConsumer memoryReserver) {
+        return readIndexedPage(after, maxCount, wait, page -> reservePage(page, maxCount, memoryReserver))
+                .thenComposeAsync(this::describePage, executor);
     }
 
     /** Is {@link #readPage} with indexes in place of names, which is several times faster. */
     public CompletableFuture<EventPage<InventoryEvent>> readIndexedPage(
             EventCursor after, int maxCount, Duration wait) {
-        CompletableFuture<EventPage<InventoryEvent>> result = new CompletableFuture<>();
-        pollPage(new EventRead(Kind.EVENTS, after, maxCount), System.nanoTime() + wait.toNanos(), result);
-        return result;
+        return readIndexedPage(after, maxCount, wait, UnaryOperator.identity());
     }
 
     /**
@@ -140,69 +186,87 @@ public final class EventFeed {
         }
     }
 
+    /** {@code pageFilter} gets each decoded page while it still counts as a read. */
+    private CompletableFuture<EventPage<InventoryEvent>> readIndexedPage(
+            EventCursor after, int maxCount, Duration wait, UnaryOperator<EventPage<InventoryEvent>> pageFilter) {
+        CompletableFuture<EventPage<InventoryEvent>> result = new CompletableFuture<>();
+        pollPage(new EventRead(Kind.EVENTS, after, maxCount), System.nanoTime() + wait.toNanos(), pageFilter, result);
+        return result;
+    }
+
     /** Waiting on the replica would hold up the other reads of a frame, so an empty page is read again. */
-    private void pollPage(EventRead read, long deadlineNanos, CompletableFuture<EventPage<InventoryEvent>> page) {
-        submitRead(read, 0)
-                .thenAcceptAsync(
-                        result -> {
-                            List<InventoryEvent> events = InventoryEvent.decodeBlock(result.block());
-                            definitions.addAttachments(result.block());
-                            EventCursor end = result.block().getEnd();
-                            boolean isCurrent = result.status() == Status.CURRENT;
-                            if (!events.isEmpty() || (isCurrent && System.nanoTime() - deadlineNanos >= 0)) {
-                                page.complete(new EventPage<>(events, end, isCurrent));
-                            } else if (!page.isDone()) {
-                                EventRead next = new EventRead(Kind.EVENTS, end, read.argument());
-                                createDelayedExecutor(isCurrent ? POLL_MILLIS : 0)
-                                        .execute(() -> pollPage(next, deadlineNanos, page));
-                            }
-                        },
+    private void pollPage(
+            EventRead read,
+            long deadlineNanos,
+            UnaryOperator<EventPage<InventoryEvent>> pageFilter,
+            CompletableFuture<EventPage<InventoryEvent>> result) {
+        shared.pageReads()
+                .runTask(
+                        () -> submitRead(read, 0)
+                                .thenApplyAsync(this::decodePage, executor)
+                                .thenApply(pageFilter),
                         executor)
+                .thenAccept(page -> {
+                    if (!page.events().isEmpty() || (page.isCurrent() && System.nanoTime() - deadlineNanos >= 0)) {
+                        result.complete(page);
+                    } else if (!result.isDone()) {
+                        EventRead next = new EventRead(Kind.EVENTS, page.nextCursor(), read.argument());
+                        createDelayedExecutor(page.isCurrent() ? POLL_MILLIS : 0)
+                                .execute(() -> pollPage(next, deadlineNanos, pageFilter, result));
+                    }
+                })
                 .exceptionally(failure -> {
-                    page.completeExceptionally(failure);
+                    result.completeExceptionally(failure);
                     return null;
                 });
     }
 
-    private static EventPage<InventoryEvent> limitSeats(EventPage<InventoryEvent> page, long maxCount) {
-        int seatCount = 0;
-        for (int index = 0; index < page.events().size() - 1; index++) {
-            InventoryEvent event = page.events().get(index);
-            seatCount += event.countSeats();
-            if (seatCount >= MAX_SEATS_PER_EVENT * maxCount) {
-                return new EventPage<>(page.events().subList(0, index + 1), event.cursor(), false);
-            }
+    private EventPage<InventoryEvent> decodePage(EventReadResult result) {
+        shared.definitions().addAttachments(result.block());
+        return new EventPage<>(
+                InventoryEvent.decodeBlock(result.block()), result.block().getEnd(), result.status() == Status.CURRENT);
+    }
+
+    /** Returns as much of {@code page} as may get names, and reserves their memory. */
+    private static EventPage<InventoryEvent> reservePage(
+            EventPage<InventoryEvent> page, long maxCount, IntConsumer memoryReserver) {
+        List<InventoryEvent> events = page.events();
+        long maxBytes = Math.min(MAX_BYTES_PER_EVENT * maxCount, Integer.MAX_VALUE / 2);
+        int byteCount = 0;
+        int count = 0;
+        while (count < events.size() && byteCount < maxBytes) {
+            byteCount += EventNames.estimateHeapBytes(events.get(count++));
         }
-        return page;
+        memoryReserver.accept(byteCount);
+        return count == events.size()
+                ? page
+                : new EventPage<>(
+                        List.copyOf(events.subList(0, count)),
+                        events.get(count - 1).cursor(),
+                        false);
+    }
+
+    private CompletableFuture<EventPage<NamedEvent>> describePage(EventPage<InventoryEvent> page) {
+        return new PageDescriber(
+                        page.events(), shared.definitions(), this::readDefinitions, shared.definitionReads(), executor)
+                .describeEvents()
+                .thenApply(events -> new EventPage<>(events, page.nextCursor(), page.isCurrent()));
     }
 
     /** A definition is in the state, or else in the feed after every event that refers to it. */
-    private CompletableFuture<EventPage<NamedEvent>> describePage(EventPage<InventoryEvent> page) {
+    private CompletableFuture<Map<DefinitionKey, byte[]>> readDefinitions(
+            Map<DefinitionKey, EventCursor> cursorsByKey) {
         Map<DefinitionKey, byte[]> found = new ConcurrentHashMap<>();
-        Map<DefinitionKey, EventCursor> cursorsByUncachedKey = new LinkedHashMap<>();
-        for (InventoryEvent event : page.events()) {
-            for (DefinitionKey key : event.listDefinitions()) {
-                if (found.computeIfAbsent(key, definitions::findDefinition) == null) {
-                    cursorsByUncachedKey.putIfAbsent(key, event.cursor());
-                }
-            }
-        }
-        CompletableFuture<?> lookups = CompletableFuture.allOf(cursorsByUncachedKey.keySet().stream()
+        CompletableFuture<?> lookups = CompletableFuture.allOf(cursorsByKey.keySet().stream()
                 .map(key -> submitter
                         .submit(new DefinitionLookup(key), null)
                         .thenAccept(stored -> stored.ifPresent(definition -> {
                             found.put(key, definition);
-                            definitions.addDefinition(key.getAttachmentKey(), definition);
+                            shared.definitions().addDefinition(key.getAttachmentKey(), definition);
                         })))
                 .toArray(CompletableFuture<?>[]::new));
-        return lookups.thenComposeAsync(unused -> readAttachments(cursorsByUncachedKey, found), executor)
-                .thenApply(unused -> new EventPage<>(
-                        page.events().stream()
-                                .map(event ->
-                                        EventNames.describeEvent(event, key -> Objects.requireNonNull(found.get(key))))
-                                .toList(),
-                        page.nextCursor(),
-                        page.isCurrent()));
+        return lookups.thenComposeAsync(unused -> readAttachments(cursorsByKey, found), executor)
+                .thenApply(unused -> found);
     }
 
     /** Reads one at a time, because a replica answers only one read of events in a frame. */
@@ -216,7 +280,9 @@ public final class EventFeed {
                                 submitRead(new EventRead(Kind.ATTACHMENT, next.getValue(), key.getAttachmentKey()), 0))
                         .thenAcceptAsync(
                                 result -> found.put(
-                                        key, Objects.requireNonNull(definitions.addAttachments(result.block()))),
+                                        key,
+                                        Objects.requireNonNull(
+                                                shared.definitions().addAttachments(result.block()))),
                                 executor);
             }
         }
@@ -259,6 +325,10 @@ public final class EventFeed {
 
     private Executor createDelayedExecutor(long delayMillis) {
         return CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, executor);
+    }
+
+    private static long toLogTime(Instant time) {
+        return time.plusNanos(999_999).toEpochMilli();
     }
 
     private static String describePosition(EventRead read) {

@@ -16,7 +16,19 @@ import java.util.function.Function;
 
 /** Gives the indexes of events and bookings their names, from definitions as {@link DefinitionCodec} encodes them. */
 final class EventNames {
+    // The heap of an event, a line and a seat, with indexes and with names of a usual length.
+    private static final int EVENT_BYTES = 768;
+    private static final int LINE_BYTES = 768;
+    private static final int SEAT_BYTES = 224;
+
     private EventNames() {}
+
+    static int estimateHeapBytes(InventoryEvent event) {
+        int lineCount = event instanceof InventoryEvent.BookingEvent booking
+                ? booking.linesBefore().size() + booking.linesAfter().size()
+                : 0;
+        return EVENT_BYTES + lineCount * LINE_BYTES + event.countSeats() * SEAT_BYTES;
+    }
 
     static NamedEvent describeEvent(InventoryEvent event, Function<DefinitionKey, byte[]> definitions) {
         return new NamedEvent(

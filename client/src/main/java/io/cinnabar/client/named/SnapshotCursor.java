@@ -44,6 +44,11 @@ public final class SnapshotCursor<T> {
         return result;
     }
 
+    /** Frees the replica's snapshot of a scan whose last page will not be read. Otherwise it expires. */
+    public void endScan() {
+        replica.submit(readsByPageIndex.apply(ScanPage.END_INDEX), null).exceptionally(ignored -> null);
+    }
+
     private void pollPage(
             CompletableFuture<ScanPage<T>> read, long delayMillis, CompletableFuture<ScanPage<T>> result) {
         read.whenComplete((page, failure) -> {

@@ -1,45 +1,23 @@
 package io.cinnabar.engine.event;
 
-import io.cinnabar.protocol.ByteWriter;
-import io.cinnabar.protocol.Bytes;
-import io.cinnabar.protocol.events.EventBlock;
-import java.util.List;
+import io.cinnabar.engine.spill.OrderedItems;
+import io.cinnabar.protocol.events.EventBlockBuilder;
+import org.jspecify.annotations.Nullable;
 
-/** The events of one executed entry, in a buffer for each worker. Any thread may put them in order. Immutable. */
-public final class EntryEvents {
-    @FunctionalInterface
-    public interface Visitor {
-        /** {@code key} is {@link EventBlock#NO_KEY} unless the bytes are an attachment. */
-        void visitEvent(byte[] callerName, long key, byte[] array, int offset, int length);
-    }
-
-    public static final EntryEvents NONE = new EntryEvents(List.of(), 0, CallerRuns.NONE);
+/** The events of one executed entry. One thread at a time copies them, once, and its last user closes it. */
+public final class EntryEvents implements AutoCloseable {
+    public static final EntryEvents NONE = new EntryEvents(null, CallerRuns.NONE);
 
     /** Is for an entry whose format version records no events, although it may have changed the state. */
-    public static final EntryEvents UNRECORDED = new EntryEvents(List.of(), 0, CallerRuns.NONE);
+    public static final EntryEvents UNRECORDED = new EntryEvents(null, CallerRuns.NONE);
 
-    // An item of a buffer is: u16 index of the operation, i32 length << 1 | has key, i64 key if it has one, the bytes.
-    private static final int FIELDS_OFFSET = Short.BYTES;
-    private static final int HEADER_BYTES = FIELDS_OFFSET + Integer.BYTES;
-
-    private final List<ByteWriter> buffers;
-    private final int operationCount;
+    private final @Nullable OrderedItems items;
     private final CallerRuns callers;
 
-    /** The items of one operation are adjacent in one of {@code buffers}. */
-    public EntryEvents(List<ByteWriter> buffers, int operationCount, CallerRuns callers) {
-        this.buffers = buffers;
-        this.operationCount = operationCount;
+    /** The key of an item is that of an attachment. */
+    public EntryEvents(@Nullable OrderedItems items, CallerRuns callers) {
+        this.items = items;
         this.callers = callers;
-    }
-
-    public static void writeItem(ByteWriter buffer, int operation, long key, ByteWriter content) {
-        boolean hasKey = key != EventBlock.NO_KEY;
-        buffer.writeShort(operation).writeInt(content.getLength() << 1 | (hasKey ? 1 : 0));
-        if (hasKey) {
-            buffer.writeLong(key);
-        }
-        buffer.writeBytes(content.getArray(), 0, content.getLength());
     }
 
     @SuppressWarnings("ReferenceEquality") // Only its identity distinguishes UNRECORDED from NONE.
@@ -47,50 +25,38 @@ public final class EntryEvents {
         return this != UNRECORDED;
     }
 
-    /** Returns the memory of the buffers, which is 0 if there are no events. */
+    /** Returns the memory and the disk space of the events, which is 0 if there are none. Thread-safe. */
     public long getByteCount() {
-        long byteCount = 0;
-        for (ByteWriter buffer : buffers) {
-            byteCount += buffer.getArray().length;
-        }
-        return byteCount;
+        return items == null ? 0 : items.getByteCount();
     }
 
-    /** Passes the events in the order of a sequential execution. */
-    public void visitEvents(Visitor visitor) {
-        // By operation: the index of its buffer plus 1, above the offset of its first item.
-        long[] locations = new long[operationCount];
-        for (int bufferIndex = 0; bufferIndex < buffers.size(); bufferIndex++) {
-            ByteWriter buffer = buffers.get(bufferIndex);
-            for (int offset = 0; offset < buffer.getLength(); offset = getItemEnd(buffer.getArray(), offset)) {
-                int operation = Bytes.getUnsignedShort(buffer.getArray(), offset);
-                if (locations[operation] == 0) {
-                    locations[operation] = (bufferIndex + 1L) << Integer.SIZE | offset;
-                }
+    /** Keeps the events readable after their engine has closed. */
+    public void detachFromEngine() {
+        if (items != null) {
+            items.retainStore();
+        }
+    }
+
+    /**
+     * Adds the next events to {@code builder}, in the order of a sequential execution, until it has {@code maxBytes}.
+     * Returns whether all were added. It may do I/O.
+     */
+    public boolean copyEvents(EventBlockBuilder builder, int maxBytes) {
+        while (items != null && items.hasNext()) {
+            if (builder.getLength() >= maxBytes) {
+                return false;
             }
+            items.advance();
+            byte[] callerName = callers.getName(items.getOperation());
+            builder.addEvent(callerName, items.getKey(), items.getArray(), items.getOffset(), items.getLength());
         }
-        for (int operation = 0; operation < operationCount; operation++) {
-            long location = locations[operation];
-            if (location != 0) {
-                visitOperation(buffers.get((int) (location >>> Integer.SIZE) - 1), (int) location, operation, visitor);
-            }
-        }
+        return true;
     }
 
-    private void visitOperation(ByteWriter buffer, int firstOffset, int operation, Visitor visitor) {
-        byte[] array = buffer.getArray();
-        byte[] callerName = callers.getName(operation);
-        for (int offset = firstOffset;
-                offset < buffer.getLength() && Bytes.getUnsignedShort(array, offset) == operation; ) {
-            int fields = Bytes.getInt(array, offset + FIELDS_OFFSET);
-            long key = (fields & 1) == 0 ? EventBlock.NO_KEY : Bytes.getLong(array, offset + HEADER_BYTES);
-            offset = getItemEnd(array, offset);
-            visitor.visitEvent(callerName, key, array, offset - (fields >>> 1), fields >>> 1);
+    @Override
+    public void close() {
+        if (items != null) {
+            items.close();
         }
-    }
-
-    private static int getItemEnd(byte[] array, int offset) {
-        int fields = Bytes.getInt(array, offset + FIELDS_OFFSET);
-        return offset + HEADER_BYTES + (fields & 1) * Long.BYTES + (fields >>> 1);
     }
 }

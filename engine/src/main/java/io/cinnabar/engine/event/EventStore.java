@@ -16,8 +16,10 @@ public interface EventStore {
      */
     default void startAt(LogPoint point, Runnable progressListener) {}
 
-    /** Receives every entry in turn, once it and all before it are applied. */
-    default void appendEntry(LogPoint point, EntryEvents events) {}
+    /** Receives every entry in turn, once it and all before it are applied. The store closes {@code events}. */
+    default void appendEntry(LogPoint point, EntryEvents events) {
+        events.close();
+    }
 
     /** Reports that the state differs from the majority's, so any of its events may be wrong. */
     default void discardEvents() {}

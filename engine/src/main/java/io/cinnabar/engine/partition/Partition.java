@@ -35,6 +35,10 @@ public final class Partition implements AutoCloseable {
     private final SegmentMap map;
     private int segmentCount;
 
+    // See Segment#markIndexTemporary. The number is negative if there is none.
+    private long temporaryIndexKey;
+    private int temporaryIndexNumber = -1;
+
     /** As of the last sweep on this replica. It is not part of the state. */
     private volatile long opaqueIdBytes;
 
@@ -128,6 +132,17 @@ public final class Partition implements AutoCloseable {
 
     SegmentMap getMap() {
         return map;
+    }
+
+    void replaceTemporaryIndex(long key, int indexNumber) {
+        if (temporaryIndexNumber >= 0 && temporaryIndexKey != key) {
+            long entry = map.findEntry(temporaryIndexKey);
+            if (SegmentMap.getRoot(entry) != Image.NULL) {
+                map.resizeIndex(entry, temporaryIndexNumber, 0, 0);
+            }
+        }
+        temporaryIndexKey = key;
+        temporaryIndexNumber = indexNumber;
     }
 
     /** Makes the digest depend on the content of details, which are outside the image. */

@@ -31,6 +31,8 @@ final class RequestContext implements ExecutionContext {
     private long logTime;
     private long position;
     private int formatVersion;
+    private int scanPosition;
+    private int nextScanPosition;
     private boolean isRead;
     private boolean canStoreDetails;
 
@@ -127,6 +129,25 @@ final class RequestContext implements ExecutionContext {
             throw new IllegalStateException("only a read can access the details with id=%d".formatted(id));
         }
         details.read(id, length, result);
+    }
+
+    void beginScanPart(int newScanPosition) {
+        scanPosition = newScanPosition;
+        nextScanPosition = 0;
+    }
+
+    int getNextScanPosition() {
+        return nextScanPosition;
+    }
+
+    @Override
+    public int getScanPosition() {
+        return scanPosition;
+    }
+
+    @Override
+    public void continueScanAt(int newScanPosition) {
+        nextScanPosition = newScanPosition;
     }
 
     @Override

@@ -52,7 +52,7 @@ public final class RequestExecutor {
                     state,
                     Envelope.getSegmentKey(array, offset, 0),
                     result,
-                    key -> readSegment(array, offset, key, logTime, formatVersion, result));
+                    key -> readSegment(array, offset, key, 0, logTime, formatVersion, result));
             return;
         }
         context.begin(RequestContext.Kind.READ, array, logTime, formatVersion, 0);
@@ -60,13 +60,19 @@ public final class RequestExecutor {
         stateMachine.executeRead(array, offset, context, result);
     }
 
-    /** Executes a scan's read on the segment of {@code key}, and appends the i32 length and the bytes of its result. */
-    public void readSegment(byte[] array, int offset, long key, long logTime, int formatVersion, ByteWriter result) {
+    /**
+     * Executes a scan's read on the segment of {@code key} from {@code position}, and appends the i32 length and the bytes of
+     * its result. Returns the position at which it continues, or 0.
+     */
+    public int readSegment(
+            byte[] array, int offset, long key, int position, long logTime, int formatVersion, ByteWriter result) {
         int lengthOffset = result.reserve(Integer.BYTES);
         context.begin(RequestContext.Kind.READ, array, logTime, formatVersion, 0);
         context.declareKey(key);
+        context.beginScanPart(position);
         stateMachine.executeRead(array, offset, context, result);
         Bytes.putInt(result.getArray(), lengthOffset, result.getLength() - lengthOffset - Integer.BYTES);
+        return context.getNextScanPosition();
     }
 
     /** Sweeps a partition, for an entry that follows the command at {@code position}. */

@@ -70,6 +70,11 @@ public final class Segment {
         wrapIndex(indexNumber, view);
     }
 
+    /** Marks an index that is rarely needed. A partition has one such, so this frees that of any other segment. */
+    public void markIndexTemporary(int indexNumber) {
+        partitions[partitionNumber].replaceTemporaryIndex(key, indexNumber);
+    }
+
     Segment bind(int newPartitionNumber, long newKey) {
         partitionNumber = newPartitionNumber;
         key = newKey;

@@ -12,7 +12,7 @@ import io.cinnabar.protocol.ByteWriter;
 
 /** Executes one read on every segment of a ready snapshot, through a copy of one partition at a time. Not thread-safe. */
 final class PageProducer implements AutoCloseable {
-    /** A page ends with the segment that takes it to this size. */
+    /** A page ends with the segment that takes it to this size, or that is to be continued. */
     static final int PAGE_BYTES = 128 * 1024;
 
     /** A page also ends once this much has been copied for it, which bounds the duration of a background task. */
@@ -43,6 +43,9 @@ final class PageProducer implements AutoCloseable {
     private int nextPartitionNumber;
     private int nextRow;
 
+    /** In the segment of {@link #nextRow}. */
+    private int nextPosition;
+
     PageProducer(Snapshot snapshot, long logTime, byte[] envelope, StateMachine stateMachine) {
         this.snapshot = snapshot;
         this.logTime = logTime;
@@ -64,8 +67,12 @@ final class PageProducer implements AutoCloseable {
         long copiedBytes = 0;
         while (!isFinished() && page.getLength() < PAGE_BYTES && copiedBytes < MAX_COPIED_BYTES) {
             if (nextRow < scratch.getSegmentCount()) {
-                executor.readSegment(
-                        envelope, 0, scratch.getKey(nextRow++), logTime, snapshot.getFormatVersion(), page);
+                nextPosition = executor.readSegment(
+                        envelope, 0, scratch.getKey(nextRow), nextPosition, logTime, snapshot.getFormatVersion(), page);
+                if (nextPosition > 0) {
+                    break;
+                }
+                nextRow++;
                 continue;
             }
             try (ImageVersion version = snapshot.getVersion(nextPartitionNumber++)) {

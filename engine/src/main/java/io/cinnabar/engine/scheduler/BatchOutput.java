@@ -3,12 +3,15 @@ package io.cinnabar.engine.scheduler;
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.event.CallerRuns;
 import io.cinnabar.engine.event.EntryEvents;
+import io.cinnabar.engine.spill.ItemBuffer;
+import io.cinnabar.engine.spill.OrderedItems;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,14 @@ final class BatchOutput implements BatchResults {
         return output;
     }
 
+    /** Is called only by {@code worker}, before it turns to another batch. */
+    void trimHeap(int worker) {
+        WorkerOutput output = outputs[worker];
+        if (output != null) {
+            output.trimHeap();
+        }
+    }
+
     /** Adds the result of an operation that no worker has executed, once the batch is complete. */
     void addResult(int operation, byte[] result) {
         getWorkerOutput(0).results.writeInt(operation).writeSizedBytes(result);
@@ -61,13 +72,14 @@ final class BatchOutput implements BatchResults {
 
     /** Returns the events of a complete batch. They do not retain its commands or results. */
     EntryEvents collectEvents(CallerRuns callers) {
-        List<ByteWriter> buffers = new ArrayList<>();
-        for (WorkerOutput output : outputs) {
-            if (output != null && output.events != null) {
-                buffers.add(output.events);
-            }
-        }
-        return buffers.isEmpty() ? EntryEvents.NONE : new EntryEvents(buffers, count, callers);
+        OrderedItems items = collectItems(output -> output.events);
+        return items == null ? EntryEvents.NONE : new EntryEvents(items, callers);
+    }
+
+    /** Returns the details that a complete batch has released, or null if there are none. Call it once. */
+    @Nullable
+    OrderedItems collectReleases() {
+        return collectItems(output -> output.releases);
     }
 
     /** Returns the memory of the details notes, which is 0 if there are none. */
@@ -168,6 +180,17 @@ final class BatchOutput implements BatchResults {
         ByteWriter encoded = new ByteWriter();
         copyTo(index, 1, encoded);
         return Arrays.copyOfRange(encoded.getArray(), Integer.BYTES, encoded.getLength());
+    }
+
+    private @Nullable OrderedItems collectItems(Function<WorkerOutput, @Nullable ItemBuffer> selector) {
+        List<ItemBuffer> buffers = new ArrayList<>();
+        for (WorkerOutput output : outputs) {
+            ItemBuffer buffer = output == null ? null : selector.apply(output);
+            if (buffer != null) {
+                buffers.add(buffer);
+            }
+        }
+        return buffers.isEmpty() ? null : new OrderedItems(buffers, count);
     }
 
     private WorkerOutput getOutput(long location) {

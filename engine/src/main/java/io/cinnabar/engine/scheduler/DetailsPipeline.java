@@ -3,7 +3,9 @@ package io.cinnabar.engine.scheduler;
 import io.cinnabar.engine.EngineExecutors;
 import io.cinnabar.engine.details.DetailsStore;
 import io.cinnabar.engine.partition.State;
-import io.cinnabar.engine.scheduler.WorkerOutput.NoteKind;
+import io.cinnabar.engine.spill.OrderedItems;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.LogPoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out, in background tasks, what workers have noted about details, so that no worker waits for the store.
@@ -33,6 +36,9 @@ final class DetailsPipeline {
         }
     }
 
+    /** What a completed entry has stored and released. */
+    record EntryNotes(Batch batch, @Nullable OrderedItems releases, long byteCount) {}
+
     private record WaitingReads(long lastId, Batch batch, Runnable callback) {}
 
     private final DetailsStore store;
@@ -48,8 +54,8 @@ final class DetailsPipeline {
     private final PriorityQueue<WaitingReads> waitingReads =
             new PriorityQueue<>(Comparator.comparingLong(WaitingReads::lastId));
 
-    /** The applied batches with notes that no task has taken yet, in log order. */
-    private final ArrayDeque<Batch> queuedBatches = new ArrayDeque<>();
+    /** The applied entries with notes that no task has taken yet, in log order. */
+    private final ArrayDeque<EntryNotes> queuedEntries = new ArrayDeque<>();
 
     private boolean isWriting;
     private long backlogBytes;
@@ -89,16 +95,27 @@ final class DetailsPipeline {
         return !isWriting || index <= storedIndex;
     }
 
-    /** Counts a completed entry in the backlog, and returns whether it has notes. */
-    boolean addToBacklog(Batch batch) {
-        long byteCount = getBacklogBytes(batch);
-        backlogBytes += byteCount;
-        return byteCount > 0;
+    /** Encodes the content of a release, whose key is the id. */
+    static void writeRelease(ByteWriter target, int garbageBytes, boolean isLastReference, long position) {
+        target.writeInt(garbageBytes).writeBoolean(isLastReference).writeLong(position);
+    }
+
+    /** Counts a completed entry in the backlog, and returns its notes, or null if it has none. */
+    @Nullable
+    EntryNotes addToBacklog(Batch batch) {
+        OrderedItems releases = batch.output.collectReleases();
+        long noteBytes = batch.output.getNoteBytes() + (releases == null ? 0 : releases.getByteCount());
+        if (noteBytes == 0) {
+            return null;
+        }
+        EntryNotes notes = new EntryNotes(batch, releases, noteBytes + batch.getByteCount());
+        backlogBytes += notes.byteCount();
+        return notes;
     }
 
     /** Queues an entry of the backlog once all entries up to it are applied. {@link #advance} follows. */
-    void queueEntry(Batch batch) {
-        queuedBatches.add(batch);
+    void queueEntry(EntryNotes notes) {
+        queuedEntries.add(notes);
     }
 
     /** Reports that all entries up to this point are applied, and queued if they have notes. */
@@ -108,17 +125,17 @@ final class DetailsPipeline {
         if (isWriting) {
             return;
         }
-        if (queuedBatches.isEmpty()) {
+        if (queuedEntries.isEmpty()) {
             markStored(index, position);
             return;
         }
-        List<Batch> batches = takeBatches();
-        LogPoint lastPoint = batches.getLast().point;
-        long writtenIndex = queuedBatches.isEmpty() ? index : lastPoint.index();
-        long writtenPosition = queuedBatches.isEmpty() ? position : lastPoint.position();
+        List<EntryNotes> entries = takeEntries();
+        LogPoint lastPoint = entries.getLast().batch().point;
+        long writtenIndex = queuedEntries.isEmpty() ? index : lastPoint.index();
+        long writtenPosition = queuedEntries.isEmpty() ? position : lastPoint.position();
         isWriting = true;
         runInBackground(() -> {
-            long byteCount = writeNotes(batches);
+            long byteCount = writeNotes(entries);
             runOnCore(() -> {
                 isWriting = false;
                 backlogBytes -= byteCount;
@@ -159,13 +176,13 @@ final class DetailsPipeline {
     }
 
     /** A task's entries leave the backlog only at its end, and on a slow disk no entry is dispatched until then. */
-    private List<Batch> takeBatches() {
-        List<Batch> batches = new ArrayList<>();
-        for (long byteCount = 0; byteCount < maxTaskBytes && !queuedBatches.isEmpty(); ) {
-            batches.add(queuedBatches.remove());
-            byteCount += getBacklogBytes(batches.getLast());
+    private List<EntryNotes> takeEntries() {
+        List<EntryNotes> entries = new ArrayList<>();
+        for (long byteCount = 0; byteCount < maxTaskBytes && !queuedEntries.isEmpty(); ) {
+            entries.add(queuedEntries.remove());
+            byteCount += entries.getLast().byteCount();
         }
-        return batches;
+        return entries;
     }
 
     private void markStored(long index, long position) {
@@ -177,24 +194,33 @@ final class DetailsPipeline {
         }
     }
 
-    private long writeNotes(List<Batch> batches) {
+    private long writeNotes(List<EntryNotes> entries) {
         long byteCount = 0;
-        for (Batch batch : batches) {
-            byteCount += getBacklogBytes(batch);
+        for (EntryNotes entry : entries) {
+            Batch batch = entry.batch();
+            byteCount += entry.byteCount();
             store.beginEntry(batch.point.index());
             batch.output.forEachNote((output, note) -> {
-                long id = output.getId(note);
                 long argument = output.getArgument(note);
-                NoteKind kind = output.getKind(note);
-                if (kind == NoteKind.STORE) {
-                    int checksum = (int) (argument >>> Integer.SIZE);
-                    store.append(id, batch.array, (int) argument, output.getLength(note), checksum);
-                } else {
-                    store.release(id, output.getLength(note), kind == NoteKind.RELEASE_LAST, argument);
-                }
+                int checksum = (int) (argument >>> Integer.SIZE);
+                store.append(output.getId(note), batch.array, (int) argument, output.getLength(note), checksum);
             });
+            if (entry.releases() != null) {
+                releaseDetails(entry.releases());
+            }
         }
         return byteCount;
+    }
+
+    private void releaseDetails(OrderedItems releases) {
+        try (releases) {
+            ByteReader fields = new ByteReader(releases.getArray());
+            while (releases.hasNext()) {
+                releases.advance();
+                fields.wrap(releases.getArray(), releases.getOffset(), releases.getLength());
+                store.release(releases.getKey(), fields.readInt(), fields.readBoolean(), fields.readLong());
+            }
+        }
     }
 
     private void readDetails(Batch batch, Runnable callback) {
@@ -248,10 +274,5 @@ final class DetailsPipeline {
                 task.run();
             }
         });
-    }
-
-    private static long getBacklogBytes(Batch batch) {
-        long noteBytes = batch.output.getNoteBytes();
-        return noteBytes == 0 ? 0 : noteBytes + batch.getByteCount();
     }
 }

@@ -13,6 +13,7 @@ import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.partition.State;
 import io.cinnabar.engine.scan.SnapshotScans;
 import io.cinnabar.engine.snapshot.Snapshot;
+import io.cinnabar.engine.spill.SpillStore;
 import io.cinnabar.storage.LogPoint;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class Dispatcher {
             State state,
             DetailsStore details,
             EventStore events,
+            SpillStore spillStore,
             PartitionInstaller installer,
             PartitionSource source) {}
 
@@ -43,8 +45,7 @@ public final class Dispatcher {
 
         boolean isComplete;
 
-        @Nullable
-        Batch batchWithNotes;
+        DetailsPipeline.@Nullable EntryNotes notes;
 
         UnappliedEntry(LogPoint point) {
             this.point = point;
@@ -120,7 +121,14 @@ public final class Dispatcher {
                 executors.core(),
                 executors.background());
         WorkerEnvironment environment = new WorkerEnvironment(
-                settings, executors.workers(), stateMachines, state, installer, scans, this::postRetire);
+                settings,
+                executors.workers(),
+                stateMachines,
+                state,
+                installer,
+                scans,
+                origin.spillStore(),
+                this::postRetire);
         scheduler = switch (settings.scheduler()) {
             case SEQUENTIAL -> new SequentialScheduler(environment);
             case CHAIN -> new ChainScheduler(environment);
@@ -242,7 +250,7 @@ public final class Dispatcher {
         batch.completionCallback = () -> {
             entryBytes -= batch.getByteCount();
             entry.isComplete = true;
-            entry.batchWithNotes = details.addToBacklog(batch) ? batch : null;
+            entry.notes = details.addToBacklog(batch);
             events.completeEntry(pendingEvents, batch);
             advanceAppliedPoint();
             if (callback != null) {
@@ -256,8 +264,8 @@ public final class Dispatcher {
         while (!unappliedEntries.isEmpty() && unappliedEntries.getFirst().isComplete) {
             UnappliedEntry entry = unappliedEntries.removeFirst();
             appliedPoint = entry.point;
-            if (entry.batchWithNotes != null) {
-                details.queueEntry(entry.batchWithNotes);
+            if (entry.notes != null) {
+                details.queueEntry(entry.notes);
             }
         }
         details.advance(appliedPoint.index(), appliedPoint.position());

@@ -64,6 +64,7 @@ final class EventPipeline {
         while (!pendingEntries.isEmpty() && pendingEntries.getFirst().point.index() <= appliedIndex) {
             PendingEntry entry = pendingEntries.removeFirst();
             pendingBytes -= entry.events.getByteCount();
+            entry.events.detachFromEngine();
             store.appendEntry(entry.point, entry.events);
         }
     }

@@ -2,13 +2,12 @@ package io.cinnabar.engine.scheduler;
 
 import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.details.DetailsAccess;
-import io.cinnabar.engine.event.EntryEvents;
 import io.cinnabar.engine.event.EventAccess;
 import io.cinnabar.engine.partition.RequestExecutor;
 import io.cinnabar.engine.partition.RequestGroup;
 import io.cinnabar.engine.partition.State;
 import io.cinnabar.engine.scan.SnapshotScans;
-import io.cinnabar.engine.scheduler.WorkerOutput.NoteKind;
+import io.cinnabar.engine.spill.SpillStore;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
 import java.util.Objects;
@@ -28,6 +27,8 @@ final class OperationRunner implements DetailsAccess, EventAccess {
     private final RequestExecutor executor;
     private final StateMachine stateMachine;
     private final SnapshotScans scans;
+    private final SpillStore spillStore;
+    private final ByteWriter releaseFields = new ByteWriter();
     private final ByteWriter discardedResult = new ByteWriter();
 
     /** The batch of the operations since the last {@link #flush}. */
@@ -43,6 +44,7 @@ final class OperationRunner implements DetailsAccess, EventAccess {
         completionHandler = environment.completionHandler();
         stateMachine = environment.stateMachines().get();
         scans = environment.scans();
+        spillStore = environment.spillStore();
         executor = new RequestExecutor(state, stateMachine, this, this);
     }
 
@@ -82,6 +84,9 @@ final class OperationRunner implements DetailsAccess, EventAccess {
             return;
         }
         countResultBytes(batch);
+        if (batch.kind == Batch.Kind.COMMANDS || batch.kind == Batch.Kind.SWEEP) {
+            batch.output.trimHeap(workerIndex);
+        }
         if (batch.completeOperations(executedCount)) {
             completionHandler.accept(batch);
         }
@@ -91,12 +96,16 @@ final class OperationRunner implements DetailsAccess, EventAccess {
 
     @Override
     public void store(long id, byte[] array, int offset, int length, int checksum) {
-        addNote(NoteKind.STORE, id, length, (long) checksum << Integer.SIZE | offset);
+        addNote(id, length, (long) checksum << Integer.SIZE | offset);
     }
 
     @Override
     public void release(long id, int garbageBytes, boolean isLastReference, long position) {
-        addNote(isLastReference ? NoteKind.RELEASE_LAST : NoteKind.RELEASE, id, garbageBytes, position);
+        releaseFields.truncate(0);
+        DetailsPipeline.writeRelease(releaseFields, garbageBytes, isLastReference, position);
+        getOutput()
+                .getReleaseBuffer(spillStore)
+                .addItem(currentIndex, id, releaseFields.getArray(), releaseFields.getLength());
     }
 
     @Override
@@ -104,7 +113,7 @@ final class OperationRunner implements DetailsAccess, EventAccess {
         if (result != getOutput().results) {
             throw new IllegalArgumentException("details with id=%d must go to the read's own result".formatted(id));
         }
-        addNote(NoteKind.READ, id, length, result.reserve(length));
+        addNote(id, length, result.reserve(length));
     }
 
     @Override
@@ -114,7 +123,7 @@ final class OperationRunner implements DetailsAccess, EventAccess {
 
     @Override
     public void addEvent(long key, ByteWriter content) {
-        EntryEvents.writeItem(getOutput().getEventBuffer(), currentIndex, key, content);
+        getOutput().getEventBuffer(spillStore).addItem(currentIndex, key, content.getArray(), content.getLength());
     }
 
     private void executeCommand(Batch batch, int operation) {
@@ -157,8 +166,8 @@ final class OperationRunner implements DetailsAccess, EventAccess {
         }
     }
 
-    private void addNote(NoteKind kind, long id, int length, long argument) {
-        getOutput().addNote(kind, currentIndex, id, length, argument);
+    private void addNote(long id, int length, long argument) {
+        getOutput().addNote(currentIndex, id, length, argument);
     }
 
     private WorkerOutput getOutput() {

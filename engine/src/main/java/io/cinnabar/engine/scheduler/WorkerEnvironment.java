@@ -5,6 +5,7 @@ import io.cinnabar.engine.StateMachine;
 import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.engine.partition.State;
 import io.cinnabar.engine.scan.SnapshotScans;
+import io.cinnabar.engine.spill.SpillStore;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -18,4 +19,5 @@ record WorkerEnvironment(
         State state,
         PartitionInstaller installer,
         SnapshotScans scans,
+        SpillStore spillStore,
         Consumer<Batch> completionHandler) {}

@@ -1,26 +1,17 @@
 package io.cinnabar.engine.scheduler;
 
+import io.cinnabar.engine.spill.ItemBuffer;
+import io.cinnabar.engine.spill.SpillStore;
 import io.cinnabar.protocol.ByteWriter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** What one worker has produced for one batch. Others read it once the batch is complete. */
 final class WorkerOutput {
-    /** What an operation did with details. */
-    enum NoteKind {
-        /** The argument is the offset in the batch's array, and above it the checksum. */
-        STORE,
-        /** The length is the garbage, and the argument the position. */
-        RELEASE,
-        RELEASE_LAST,
-        /** The argument is the offset in {@link WorkerOutput#results}. */
-        READ
-    }
-
-    private static final NoteKind[] NOTE_KINDS = NoteKind.values();
     private static final long[] NO_NOTES = {};
     private static final int NOTE_WORDS = 3;
     private static final int INITIAL_NOTE_COUNT = 8;
+    private static final int INITIAL_RELEASE_BYTES = 256;
     private static final int OPERATION_SHIFT = 40;
 
     /** Has {@code [i32 operation][i32 length][bytes]} for each result. */
@@ -30,7 +21,11 @@ final class WorkerOutput {
 
     /** Null until the first event. */
     @Nullable
-    ByteWriter events;
+    ItemBuffer events;
+
+    /** Of details. They are no notes, since one operation can have millions. Null until the first. */
+    @Nullable
+    ItemBuffer releases;
 
     private long[] notes = NO_NOTES;
     private int noteCount;
@@ -40,21 +35,41 @@ final class WorkerOutput {
         this.eventCapacity = eventCapacity;
     }
 
-    ByteWriter getEventBuffer() {
+    ItemBuffer getEventBuffer(SpillStore store) {
         if (events == null) {
-            events = new ByteWriter(eventCapacity);
+            events = new ItemBuffer(store, eventCapacity);
         }
         return events;
     }
 
-    void addNote(NoteKind kind, int operation, long id, int length, long argument) {
+    ItemBuffer getReleaseBuffer(SpillStore store) {
+        if (releases == null) {
+            releases = new ItemBuffer(store, INITIAL_RELEASE_BYTES);
+        }
+        return releases;
+    }
+
+    /** See {@link ItemBuffer#trimHeap}. */
+    void trimHeap() {
+        if (events != null) {
+            events.trimHeap();
+        }
+        if (releases != null) {
+            releases.trimHeap();
+        }
+    }
+
+    /**
+     * Notes details that a command stores or a read asks for. For a command, {@code argument} is their offset in the batch's
+     * array, and above it their checksum. For a read, it is their offset in {@link #results}.
+     */
+    void addNote(int operation, long id, int length, long argument) {
         int base = noteCount++ * NOTE_WORDS;
         if (base == notes.length) {
             notes = Arrays.copyOf(notes, Math.max(INITIAL_NOTE_COUNT * NOTE_WORDS, 2 * base));
         }
-        notes[base] = (long) operation << OPERATION_SHIFT
-                | (long) kind.ordinal() << Integer.SIZE
-                | Integer.toUnsignedLong(length);
+        notes[base] = (long) operation << OPERATION_SHIFT | Integer.toUnsignedLong(length);
+
         notes[base + 1] = id;
         notes[base + 2] = argument;
     }
@@ -65,10 +80,6 @@ final class WorkerOutput {
 
     long getNoteBytes() {
         return (long) notes.length * Long.BYTES;
-    }
-
-    NoteKind getKind(int note) {
-        return NOTE_KINDS[(byte) (notes[note * NOTE_WORDS] >>> Integer.SIZE)];
     }
 
     int getOperation(int note) {

@@ -8,6 +8,7 @@ import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Parts;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -98,6 +99,11 @@ public final class BookingTable {
     /** Visits all shares in storage order, which no reply may depend on. It includes forgotten holds. */
     public void forEachShare(IntConsumer consumer) {
         SlotPool.forEachHead(departure.image, getPool(), consumer);
+    }
+
+    /** Is {@link #forEachShare} from {@code position}, until {@code visitor} refuses a share. Returns that one's position, or -1. */
+    public int visitShares(int position, IntPredicate visitor) {
+        return SlotPool.visitHeads(departure.image, getPool(), position, visitor);
     }
 
     public void listDetails(DetailsConsumer consumer) {

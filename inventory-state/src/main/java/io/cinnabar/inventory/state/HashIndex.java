@@ -21,10 +21,13 @@ final class HashIndex {
     private static final int OVERFLOW_OFFSET = LANE_COUNT;
     private static final int VALUES_OFFSET = 16;
 
-    // The mean number of values in a group: at most, in a first index, and in one that replaces a full one.
+    // The mean number of values in a group: at most, and in an index that replaces a full one.
     private static final int MAX_LOAD = 10;
-    private static final int INITIAL_LOAD = 8;
+
     private static final int GROWN_LOAD = 6;
+
+    /** A segment rounds the length of a large index up to this many groups. */
+    private static final int GROUPS_PER_PAGE = 4096 / GROUP_BYTES;
 
     private static final long LOW_BITS = 0x0101_0101_0101_0101L;
     private static final long HIGH_BITS = LOW_BITS << 7;
@@ -97,11 +100,9 @@ final class HashIndex {
         segment.resizeIndex(indexNumber, 0, 0, buffer);
     }
 
-    /** Replaces the index by an empty one with room for more than {@code valueCount}, which the result must fill. */
+    /** Replaces the index by an empty one with room for {@code valueCount}, which the result must fill. */
     Builder rebuild(Segment segment, int valueCount) {
-        wrap(segment);
-        int groupCount = Math.ceilDiv(valueCount, exists() ? GROWN_LOAD : INITIAL_LOAD);
-        segment.resizeIndex(indexNumber, groupCount * GROUP_BYTES, 0, buffer);
+        segment.resizeIndex(indexNumber, computeGroupCount(valueCount) * GROUP_BYTES, 0, buffer);
         return new Builder(buffer.getLength() / GROUP_BYTES);
     }
 
@@ -153,6 +154,18 @@ final class HashIndex {
             offset = getNextGroup(buffer, offset);
         }
         throw new IllegalStateException("indexNumber=%d lacks value=%d".formatted(indexNumber, value));
+    }
+
+    /** Follows the sizes through which an index grows, so that one that is built after a restart is never larger. */
+    private static int computeGroupCount(int valueCount) {
+        int groupCount = 0;
+        while (groupCount * MAX_LOAD < valueCount) {
+            groupCount = groupCount * MAX_LOAD / GROWN_LOAD + 1;
+            groupCount = groupCount < 16 * GROUPS_PER_PAGE
+                    ? groupCount
+                    : Math.ceilDiv(groupCount, GROUPS_PER_PAGE) * GROUPS_PER_PAGE;
+        }
+        return groupCount;
     }
 
     private void setLane(int offset, int lane, long hash, int value) {

@@ -58,7 +58,19 @@ final class HistoryIndex {
         index.drop(departure.getSegment());
     }
 
+    /** Gives a departure the index that it has after a restart: none if it is retired, since few requests concern it. */
+    void restoreDefault() {
+        if (!departure.exists()) {
+            drop();
+        } else if (departure.usedIds.getCount() > 0) {
+            open();
+        }
+    }
+
     private void build() {
+        if (!departure.exists()) {
+            departure.getSegment().markIndexTemporary(RootLayout.HISTORY_INDEX_NUMBER);
+        }
         HashIndex.Builder builder = index.rebuild(departure.getSegment(), countEntries());
         departure.usedIds.addAllTo(builder);
         departure.forwards.addAllTo(builder);

@@ -103,6 +103,17 @@ final class SlotPool {
         return Image.NULL;
     }
 
+    /** Passes the heads from slot index {@code firstIndex} on. Returns the index of the first that is refused, or -1. */
+    static int visitHeads(Image image, int pool, int firstIndex, IntPredicate visitor) {
+        for (int slotIndex = firstIndex; slotIndex < getCapacity(image, pool); slotIndex++) {
+            int slot = getSlot(image, pool, slotIndex);
+            if (getKind(image, slot) != 0 && !visitor.test(slot)) {
+                return slotIndex;
+            }
+        }
+        return -1;
+    }
+
     /** Adds each head to an index of ids, with {@code flags} in its value. */
     static void indexHeads(Image image, int pool, int flags, HashIndex.Builder index) {
         int[] heads = new int[LISTED_SLOT_COUNT];

@@ -238,12 +238,10 @@ public final class StoredDeparture {
         return usedIds.measureOpaqueBytes();
     }
 
-    /** Builds the indexes that are not empty. */
+    /** Builds the indexes that are not empty, but for the history of a retired departure. */
     public void buildIndexes() {
         bookings.buildIndex();
-        if (usedIds.getCount() > 0) {
-            historyIndex.open();
-        }
+        historyIndex.restoreDefault();
     }
 
     /** Reclaims the space of whatever has expired or retired. */
@@ -252,6 +250,7 @@ public final class StoredDeparture {
             bookings.expireHolds();
             bookings.compactPool();
             forwards.sweep();
+            historyIndex.restoreDefault();
             return;
         }
         if (!header.isListed()) {
@@ -259,6 +258,7 @@ public final class StoredDeparture {
         }
         if (root != Image.NULL) {
             sweepRetiredHistory();
+            historyIndex.restoreDefault();
             removeIfEmpty();
         }
     }

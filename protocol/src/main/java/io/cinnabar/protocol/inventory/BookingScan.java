@@ -35,7 +35,7 @@ public record BookingScan(long scanId, int pageIndex) implements Operation<ScanP
         return ScanPage.read(reader, BookingScan::readSegment);
     }
 
-    /** A segment's result is empty, or its sized definition, and then each booking followed by its sale. */
+    /** A segment's result is empty, or its sized definition, and then each booking followed by its sale. A large one has several. */
     private static List<Row> readSegment(ByteReader reader) {
         List<Row> rows = new ArrayList<>();
         byte[] definition = reader.getRemaining() == 0 ? new byte[0] : reader.readSizedBytes();

@@ -148,7 +148,7 @@ public final class SnapshotLeases {
         }
     }
 
-    /** A snapshot retains the undo logs of all later ones, so only ending the oldest frees any. */
+    /** A snapshot retains the undo logs of all later ones, so only ending the oldest frees any. Clients' scans yield first. */
     private void limitUndoBytes(long nowNanos) {
         MemoryUsage usage = context.host().getMemoryUsage();
         // A larger state takes longer to send, and a transfer sends its free blocks too.
@@ -157,6 +157,14 @@ public final class SnapshotLeases {
                 Math.min(availableUndoBytes, Math.max(context.settings().maxSnapshotRetainedBytes(), imageBytes / 2));
         if (usage.undoBytes() > maxUndoBytes) {
             nextUndoCheckNanos = nowNanos + UNDO_RELEASE_NANOS;
+            if (context.host()
+                    .closeScanSnapshots(leases.getFirst().snapshot.getPoint().index())) {
+                LOGGER.info(
+                        "ended the scans that precede a snapshot lease: undoBytes={} exceeds maxUndoBytes={}",
+                        usage.undoBytes(),
+                        maxUndoBytes);
+                return;
+            }
             revokeLeases(
                     "undoBytes=%d exceeds maxUndoBytes=%d".formatted(usage.undoBytes(), maxUndoBytes),
                     leases.getFirst()::equals);

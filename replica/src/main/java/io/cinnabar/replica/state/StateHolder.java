@@ -410,7 +410,8 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
         return new Engine(
                 environment.stateMachines(),
                 settings.engine(),
-                new EngineExecutors(core, executors.workers(), executors.background()));
+                new EngineExecutors(core, executors.workers(), executors.background()),
+                environment.fileSystem());
     }
 
     /** A forced vote clears the need for a repair, and no checksum would reveal this damage again. */
