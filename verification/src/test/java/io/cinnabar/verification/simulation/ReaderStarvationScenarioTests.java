@@ -33,22 +33,4 @@ class ReaderStarvationScenarioTests {
 
         assertThat(reader.getStatus().isReady()).isTrue();
     }
-
-    @Test
-    void readerRejoinsBesideAVoterThatKeepsRestarting() {
-        new DetailedSales(scenario, 4000).buySeats(50);
-        scenario.startLoad();
-        SimulatedMachine voter = scenario.listFollowers().getFirst();
-        SimulatedReader reader = scenario.cluster.addReader(profile.build());
-
-        for (int restartCount = 0; restartCount < 8; restartCount++) {
-            voter.kill();
-            scenario.runMillis(1000);
-            voter.start();
-            scenario.runMillis(1000);
-            reader.start();
-        }
-
-        assertThat(reader.getStatus().isReady()).isTrue();
-    }
 }

@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation;
 
+import io.cinnabar.protocol.admin.AdminRequest;
 import static io.cinnabar.verification.simulation.cluster.EventQueue.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,6 +122,11 @@ class SiteScenarioTests {
     @Test
     void replicaThatReachesTheLeaderAnswersALargeCommandWhicheverLinkIsCut() {
         startCluster();
+        // Among equal paths, the lower id of a site would be its gateway.
+        SimulatedMachine secondInSite = listSite("a").getLast();
+        scenario.getLeader().administer(new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, secondInSite.getId()));
+        scenario.runMillis(1000);
+        assertThat(scenario.getLeader()).isSameAs(secondInSite);
         for (SimulatedMachine first : scenario.getMachines()) {
             for (SimulatedMachine second : scenario.getMachines()
                     .subList(first.getId(), scenario.getMachines().size())) {
