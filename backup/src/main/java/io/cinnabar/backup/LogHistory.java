@@ -45,7 +45,7 @@ final class LogHistory {
 
     static StorageException createConflictError(String conflict) {
         return new StorageException(
-                "the directories have different histories: %s. Omit the copies that date from before a forced vote"
+                "the directories have different histories: %s. Omit the copies that date from before a forced vote or a rollback"
                         .formatted(conflict));
     }
 

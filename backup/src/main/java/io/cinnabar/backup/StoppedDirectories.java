@@ -1,5 +1,6 @@
 package io.cinnabar.backup;
 
+import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
@@ -21,13 +22,23 @@ public final class StoppedDirectories implements AutoCloseable {
     private final List<CheckpointStore> stores = new ArrayList<>();
     private final List<Checkpoint> checkpoints = new ArrayList<>();
 
-    /** Reads the whole logs and the manifests, with blocking I/O. */
+    /**
+     * Reads the whole logs and the manifests, with blocking I/O.
+     *
+     * @throws io.cinnabar.storage.file.StorageException if the directories have different histories
+     */
     public StoppedDirectories(List<? extends FileSystem> directories) {
         try {
+            List<StoredLineage> lineages = new ArrayList<>();
             for (FileSystem files : directories) {
                 addLog(files);
                 addCheckpoint(files);
+                LogPoint point = checkpoints.getLast().getPoint();
+                lineages.add(StoredLineage.fromCheckpoint(files, point));
+                lineages.add(StoredLineage.readMetadata(files, logs.getLast(), point));
+                lineages.addAll(StoredLineage.readLog(files, logs.getLast()));
             }
+            StoredLineage.requireOneHistory(lineages);
         } catch (RuntimeException e) {
             close();
             throw e;

@@ -27,6 +27,9 @@ public interface PeerTransport {
         membership.streamPeerIds().forEach(peerId -> sendControl(peerId, message));
     }
 
+    /** Refuses every peer whose history conflicts with {@code lineage}. It precedes the first connection. */
+    default void setLineage(CurrentLineage lineage) {}
+
     /** Announces a claim ahead of every later message. {@link PeerListener#onSuperseded} reports its loss. */
     default void claimReplicaId(ClaimKind kind) {}
 

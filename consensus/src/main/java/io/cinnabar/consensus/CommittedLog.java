@@ -1,5 +1,6 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.storage.LogEntry;
 import org.jspecify.annotations.Nullable;
 
@@ -20,4 +21,7 @@ public interface CommittedLog {
     /** Returns the entry, committed or not, or null if it is not in memory. Evicted entries are synced in the log. */
     @Nullable
     LogEntry getEntry(long index);
+
+    /** Returns the history to which the entries belong. */
+    CurrentLineage getLineage();
 }

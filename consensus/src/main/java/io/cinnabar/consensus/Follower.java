@@ -115,8 +115,10 @@ final class Follower implements RoleState {
         boolean isMatch = previousIndex < log.getBaseIndex()
                 ? endIndex >= log.getBaseIndex()
                 : log.contains(previousIndex, request.previousTerm());
+        if (isMatch && !log.canMerge(request.entries())) {
+            return; // Before cluster version 8, two histories can have the same index and term.
+        }
         if (isMatch) {
-
             log.merge(request.entries());
             verifiedIndex = Math.max(verifiedIndex, endIndex);
         } else if (previousIndex > log.getCommitIndex() && previousIndex <= log.getLastIndex()) {
@@ -197,7 +199,10 @@ final class Follower implements RoleState {
 
     private void respondToLeader() {
         RestartGuard guard = context.guard;
-        if (joinIndex != 0 && joinIncarnation == guard.getIncarnation() && log.getDurableCommitIndex() >= joinIndex) {
+        // The commit index alone may be that of another history.
+        if (joinIndex != 0
+                && joinIncarnation == guard.getIncarnation()
+                && Math.min(verifiedIndex, log.getDurableCommitIndex()) >= joinIndex) {
             guard.onCaughtUp();
         }
         long matchIndex = log.isSkipPending() ? 0 : Math.min(verifiedIndex, log.getSyncedIndex());

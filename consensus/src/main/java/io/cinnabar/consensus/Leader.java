@@ -69,7 +69,11 @@ final class Leader implements RoleState {
             change.stampMembership(context.getMembership().stamp(context.metadata.getTerm()));
         }
         updateFollowers();
-        firstIndexOfTerm = append(EntryType.MEMBERSHIP, ControlPayloads.encodeMembership(context.getMembership()));
+        firstIndexOfTerm = append(
+                EntryType.MEMBERSHIP,
+                context.metadata.isLineageStored()
+                        ? ControlPayloads.encodeMembership(context.getMembership(), context.createUniqueId())
+                        : ControlPayloads.encodeMembership(context.getMembership()));
     }
 
     private void updateFollowers() {
@@ -138,8 +142,15 @@ final class Leader implements RoleState {
         }
     }
 
+    /**
+     * A replica stores the commit of a term's first entry before it writes an entry that was proposed after that commit. So
+     * no crash can make an acknowledged command look like an uncommitted one that another history may replace.
+     */
     private boolean canPropose() {
-        return transferTarget == null && clock.isEstablished() && context.hasCapacityAfter(log.getDurableCommitIndex());
+        return (log.getCommitIndex() >= firstIndexOfTerm || !context.metadata.isLineageStored())
+                && transferTarget == null
+                && clock.isEstablished()
+                && context.hasCapacityAfter(log.getDurableCommitIndex());
     }
 
     private long append(EntryType type, byte[] payload) {
@@ -293,6 +304,7 @@ final class Leader implements RoleState {
         long quorumIndex = getQuorumValue(log.getSyncedIndex(), FollowerProgress::getVotingMatchIndex);
         if (quorumIndex >= firstIndexOfTerm) {
             log.commitThrough(quorumIndex);
+            context.lineage.recordCommits(); // A hello with this term then precedes every read index.
         }
         advanceSkipPoint();
         // The election shows that this log has all that an earlier incarnation acknowledged, but not that it is stored.

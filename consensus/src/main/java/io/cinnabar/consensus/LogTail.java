@@ -159,6 +159,23 @@ final class LogTail {
         lastIndex = entry.index();
     }
 
+    /** Returns false if {@link #merge} would have to append an entry that precedes its predecessor in term or time. */
+    boolean canMerge(List<LogEntry> newEntries) {
+        LogEntry previous = null;
+        for (LogEntry entry : newEntries) {
+            if (previous == null && (entry.index() <= commitIndex || contains(entry.index(), entry.term()))) {
+                continue;
+            }
+            long previousTerm = previous == null ? getTerm(entry.index() - 1) : previous.term();
+            long previousLogTime = previous == null ? getLogTime(entry.index() - 1) : previous.logTime();
+            if (entry.term() < previousTerm || entry.logTime() < previousLogTime) {
+                return false;
+            }
+            previous = entry;
+        }
+        return true;
+    }
+
     /** Appends those of {@code newEntries} that are missing, and truncates at a conflict (Raft section 5.3). */
     MergeResult merge(List<LogEntry> newEntries) {
         MergeResult result = MergeResult.UNCHANGED;
@@ -177,7 +194,7 @@ final class LogTail {
         return result;
     }
 
-    private void truncateAfter(long index) {
+    void truncateAfter(long index) {
         for (; lastIndex > index; lastIndex--) {
             entries[getSlot(lastIndex)] = null;
         }

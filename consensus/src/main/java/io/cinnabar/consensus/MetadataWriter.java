@@ -1,12 +1,15 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.consensus.RaftMetadata.DiskState;
+import io.cinnabar.protocol.wire.Lineage;
 
 /**
  * Changes {@link RaftMetadata} and tracks what of it is durable. The term, the vote, the membership, the disk state
- * and the force records must be durable before any later message or log write; counters delay nothing.
+ * and the force records must be durable before any later message or log write. A new term of the lineage delays only
+ * log writes, and counters delay nothing.
  */
 final class MetadataWriter {
     private final RaftMetadata metadata;
@@ -16,6 +19,8 @@ final class MetadataWriter {
     private long writtenSequence;
     private long syncedSequence;
     private long requiredSequence;
+    private long lineageSequence;
+    private boolean isLineageStored;
     private long writeStartMillis;
     private long writtenCounter;
     private long durableCounter;
@@ -82,6 +87,34 @@ final class MetadataWriter {
             metadata.forceRecords = merged;
             requireSave();
         }
+    }
+
+    /** Returns whether the cluster's version has term ids and stored lineages. */
+    boolean isLineageStored() {
+        return isLineageStored;
+    }
+
+    void enableLineage() {
+        isLineageStored = true;
+    }
+
+    /** A lineage without a new term reaches the disk with the next write. */
+    @SuppressWarnings("ReferenceEquality") // Runs at each flush, and each new term replaces the list.
+    void setLineage(CurrentLineage current) {
+        if (!isLineageStored) {
+            return;
+        }
+        Lineage lineage = current.get();
+        if (lineage.starts() != metadata.lineage.starts() && !lineage.starts().equals(metadata.lineage.starts())) {
+            isSaveRequested = true;
+            lineageSequence = writtenSequence + 1;
+        }
+        metadata.lineage = lineage;
+        metadata.isLineagePinned = current.isPinned();
+    }
+
+    boolean isLineageDurable() {
+        return syncedSequence >= lineageSequence;
     }
 
     private void requireSave() {

@@ -1,5 +1,6 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
@@ -12,11 +13,18 @@ import org.jspecify.annotations.Nullable;
 public final class ObserverTail {
     private final RaftSettings settings;
     private final LogTail log;
+    private final LineageTracker lineage;
 
     public ObserverTail(RaftSettings settings, RestartState restartState, LogOutput output) {
         this.settings = settings;
         log = new LogTail(restartState, output);
         log.commitThrough(log.getLastIndex());
+        lineage = new LineageTracker(log, RaftMetadata.readLineage(restartState.metadata()), /* isPinned= */ true);
+    }
+
+    /** Returns the history of this log. {@link RaftMetadata#encodeLineage} stores it. */
+    public CurrentLineage getLineage() {
+        return lineage.getLineage();
     }
 
     public SkipPoint getLastPoint() {
@@ -58,16 +66,19 @@ public final class ObserverTail {
     public void append(LogEntry entry) {
         log.append(entry);
         log.commitThrough(entry.index());
+        lineage.recordCommits();
     }
 
     /** Continues after {@code point}, which leaves a gap. */
     public void skip(SkipPoint point) {
         log.skip(point);
+        lineage.recordCommits();
     }
 
     /** Discards all entries, and continues after a durable checkpoint. */
     public void reset(LogPoint point) {
         log.reset(point.index(), point.term(), point.logTime());
+        lineage.recordCommits();
     }
 
     public void onSynced(long sequence) {

@@ -1,6 +1,7 @@
 package io.cinnabar.consensus;
 
 import io.cinnabar.cluster.ClaimKind;
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.consensus.RaftMessage.AppendRequest;
@@ -17,6 +18,7 @@ import io.cinnabar.consensus.RaftMessage.ReadIndexResponse;
 import io.cinnabar.consensus.RaftMessage.TimeoutNow;
 import io.cinnabar.consensus.RaftMessage.VoteRequest;
 import io.cinnabar.consensus.RaftMessage.VoteResponse;
+import io.cinnabar.protocol.wire.HistoryReport;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -59,14 +61,36 @@ public final class Raft {
         context = new RaftContext(settings, replicaId, replicaCount, incarnation, restartState, output, seed);
         log = context.log;
         guard = context.guard;
+        publishHistoryState();
     }
 
     /** Advances time; call it every few milliseconds. {@code nowNanos} is monotonic, {@code wallMillis} may jump. */
     public void tick(long nowNanos, long wallMillis) {
         context.advanceTime(nowNanos, wallMillis);
         guard.tick();
+        context.forks.tick();
         context.getRole().tick();
         context.reads.tick();
+    }
+
+    /** Gives the terms of this leader an id, and stores the lineage. Call it once the cluster has version 8. */
+    public void enableLineage() {
+        context.metadata.enableLineage();
+    }
+
+    /** Returns the history against which the transport must check each peer before it delivers a message of that peer. */
+    public CurrentLineage getLineage() {
+        return context.lineage.getLineage();
+    }
+
+    /** Returns whether a quorum has continued in another history, so that this replica must start again without its data. */
+    public boolean isHistoryAbandoned() {
+        return context.forks.isHistoryAbandoned();
+    }
+
+    /** Returns a sentence on the peers that have another history, or null if there are none. */
+    public @Nullable String describeFork() {
+        return context.forks.describeFork();
     }
 
     /** Returns the membership in effect. Each message must carry the one that applies in {@link RaftOutput#send}. */
@@ -78,10 +102,14 @@ public final class Raft {
      * Adopts the membership that came with a message, if it is newer. It must precede {@link #receive} of that message.
      *
      * @return false if the message must be dropped, because its sender is configured with another number of replicas
+     *     or has another history
      */
-    public boolean observeMembership(Membership membership) {
+    public boolean observeMembership(int from, Membership membership) {
         if (!membership.isNewerThan(getMembership())) {
             return getMembership().isNewerThan(membership) || getMembership().equals(membership);
+        }
+        if (!getLineage().tryPinToPeer(from)) {
+            return false;
         }
         observeTerm(membership.getTerm());
         if (context.getRole() instanceof Leader leader) {
@@ -98,6 +126,8 @@ public final class Raft {
     public void receive(int from, RaftMessage message) {
         context.requirePeer(from);
         context.recordContact(from);
+        context.forks.recordMessage(from);
+        truncateConflictingEntries();
         observeTerm(message.term());
         RoleState role = context.getRole();
         boolean isCurrentTerm = message.term() == getTerm();
@@ -262,21 +292,46 @@ public final class Raft {
 
     /** Advances the commit index, and emits the batched messages and writes. Call it after each batch of inputs. */
     public void flush() {
+        truncateConflictingEntries();
         context.reads.flush();
         RoleState role;
         do {
             role = context.getRole();
             role.flush();
         } while (role != context.getRole());
-        if (log.getTerm(getCommitIndex()) == getTerm() && getLeaderId() != NO_REPLICA) {
+        if (hasCommittedWithLeader()) {
             context.backoff.reset();
         }
+        context.lineage.recordCommits();
+        publishHistoryState();
+        context.metadata.setLineage(getLineage());
         context.metadata.flush(context.getNowMillis());
-        // The stale flag and the term reach the disk before the entries that depend on them.
-        if (context.metadata.isDurable()) {
+        // The stale flag, the term and the lineage reach the disk before the entries that depend on them.
+        if (context.metadata.isDurable() && context.metadata.isLineageDurable()) {
             log.flush();
         }
         evictEntries();
+    }
+
+    private boolean hasCommittedWithLeader() {
+        return log.getTerm(getCommitIndex()) == getTerm() && getLeaderId() != NO_REPLICA;
+    }
+
+    private void publishHistoryState() {
+        VotingState votingState = guard.getVotingState();
+        if (votingState == VotingState.STALE) {
+            getLineage().setState(HistoryReport.State.STALE);
+        } else if (votingState.isVoting() && hasCommittedWithLeader()) {
+            getLineage().setState(HistoryReport.State.COMMITTING);
+        } else {
+            getLineage().setState(HistoryReport.State.TRUSTED);
+        }
+    }
+
+    private void truncateConflictingEntries() {
+        if (context.lineage.truncateConflictingEntries()) {
+            context.becomeFollower();
+        }
     }
 
     /** Adopts a term learned outside Raft's messages, if it is higher. */
@@ -292,7 +347,7 @@ public final class Raft {
      * #getCommitIndex} + 1.
      *
      * @param sourceTerm the peer's term when it served them. Adopting it shuts out leaders that lack these entries.
-     * @return false, with nothing appended, while {@link #canAppendCommitted} is false
+     * @return false, with nothing appended, while {@link #canAppendCommitted} is false, or if they cannot continue this log
      */
     public boolean appendCommitted(long sourceTerm, List<LogEntry> entries) {
         observeTerm(sourceTerm);
@@ -303,7 +358,8 @@ public final class Raft {
             throw new IllegalArgumentException("first index=%d is more than one above commitIndex=%d"
                     .formatted(entries.getFirst().index(), getCommitIndex()));
         }
-        if (!canAppendCommitted()) {
+        truncateConflictingEntries();
+        if (!canAppendCommitted() || !log.canMerge(entries)) {
             return false;
         }
         observeTerm(entries.getLast().term());
@@ -328,6 +384,7 @@ public final class Raft {
      */
     public void installSnapshot(long sourceTerm, LogPoint point) {
         observeTerm(Math.max(sourceTerm, point.term()));
+        truncateConflictingEntries();
         boolean isInLog = point.index() <= getCommitIndex() || log.contains(point.index(), point.term());
         if (isInLog && !guard.isAwaitingRepair()) {
             log.commitThrough(point.index());
@@ -439,6 +496,7 @@ public final class Raft {
     }
 
     private void evictEntries() {
+        context.lineage.recordCommits();
         long unneededIndex = context.getRole() instanceof Leader leader
                 ? Math.min(appliedIndex, leader.getUnneededIndex())
                 : appliedIndex;

@@ -47,6 +47,8 @@ final class RaftContext {
 
     final MetadataWriter metadata;
     final LogTail log;
+    final LineageTracker lineage;
+    final ForkMonitor forks;
     final RestartGuard guard;
     final PendingReads reads;
     final Voter voter;
@@ -110,13 +112,16 @@ final class RaftContext {
         // Mixed, so that the id ranges of two starts do not overlap even if their incarnations are consecutive.
         lastUniqueId = new SplittableRandom(incarnation).nextLong();
         log = new LogTail(restartState, output);
-        metadata = new MetadataWriter(RaftMetadata.decode(restartState.metadata(), replicaCount), output);
+        RaftMetadata stored = RaftMetadata.decode(restartState.metadata(), replicaCount);
+        metadata = new MetadataWriter(stored, output);
+        lineage = new LineageTracker(log, stored.lineage, stored.isLineagePinned);
         peerIds = getMembership().getMembers().without(replicaId).toArray();
         campaignOrder = getMembership().getVoters().toList();
         if (log.getLastTerm() > metadata.getTerm()) {
             // A checkpoint can reach the disk before its term does.
             metadata.setTermAndVote(log.getLastTerm(), Raft.NO_REPLICA);
         }
+        forks = new ForkMonitor(this, restartState);
         guard = new RestartGuard(this, restartState);
         reads = new PendingReads(this, output);
         voter = new Voter(this);

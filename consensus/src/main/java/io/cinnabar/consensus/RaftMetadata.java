@@ -5,11 +5,15 @@ import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.wire.Lineage;
 import java.security.SecureRandom;
 
 /** The persistent state of a replica apart from its log, and the two ways to create it offline. */
 public final class RaftMetadata {
     private static final int VERSION = 2;
+
+    /** Replaces the version in the metadata of a reader, which has only a lineage. */
+    private static final byte READER_TAG = -1;
 
     /** What is known about the disk. Ordinals are stored, so constants may only be appended. */
     enum DiskState {
@@ -47,6 +51,12 @@ public final class RaftMetadata {
 
     Membership membership;
 
+    /** Empty before cluster version 8. */
+    Lineage lineage = Lineage.EMPTY;
+
+    /** See {@link io.cinnabar.cluster.CurrentLineage#isPinned}. */
+    boolean isLineagePinned;
+
     /** The number of replicas with which the cluster was formatted. */
     private final int formattedCount;
 
@@ -71,6 +81,7 @@ public final class RaftMetadata {
     public static byte[] forceVoting(byte[] metadata, int replicaCount, long wallMillis) {
         RaftMetadata forced = decode(metadata, replicaCount);
         forced.diskState = DiskState.FORCED;
+        forced.isLineagePinned = false;
         if (forced.forceId != 0) {
             forced.forceRecords = forced.forceRecords.merge(ForceRecords.create(forced.forceId, ForceRecords.ENDED));
         }
@@ -99,9 +110,25 @@ public final class RaftMetadata {
         return decode(metadata, replicaCount).membership;
     }
 
+    /** Returns the metadata of a reader. */
+    public static byte[] encodeLineage(Lineage lineage) {
+        return lineage.encode(new ByteWriter().writeByte(READER_TAG)).finish();
+    }
+
+    /** Returns the lineage in the {@code metadata} of a voter or a reader. It can be ahead of that replica's log. */
+    public static Lineage readLineage(byte[] metadata) {
+        return metadata.length < 2
+                ? Lineage.EMPTY
+                : decode(metadata, metadata[0] == READER_TAG ? 1 : metadata[1]).lineage;
+    }
+
     static RaftMetadata decode(byte[] bytes, int replicaCount) {
         RaftMetadata metadata = new RaftMetadata(replicaCount, DiskState.STALE);
         if (bytes.length == 0) {
+            return metadata;
+        }
+        if (bytes[0] == READER_TAG) {
+            metadata.lineage = Lineage.decode(new ByteReader(bytes, 1, bytes.length - 1));
             return metadata;
         }
         ByteReader reader = new ByteReader(bytes);
@@ -131,6 +158,10 @@ public final class RaftMetadata {
                 metadata.witnessedMillis[replicaId] = reader.readLong();
             }
         }
+        if (reader.getRemaining() > 0) {
+            metadata.lineage = Lineage.decode(reader);
+            metadata.isLineagePinned = reader.readBoolean();
+        }
         reader.requireEnd();
         return metadata;
     }
@@ -151,11 +182,15 @@ public final class RaftMetadata {
             writer.writeLong(witnessedMillis[replicaId]);
         }
         forceRecords.encode(writer.writeLong(forceId));
-        if (!membership.isInitial()) {
+        boolean hasLineage = !lineage.starts().isEmpty();
+        if (!membership.isInitial() || hasLineage) {
             membership.encode(writer);
             for (int replicaId : listAddedIds()) {
                 writer.writeLong(witnessedCounters[replicaId]).writeLong(witnessedMillis[replicaId]);
             }
+        }
+        if (hasLineage) {
+            lineage.encode(writer).writeBoolean(isLineagePinned);
         }
         return writer.finish();
     }

@@ -251,8 +251,10 @@ class MembershipTests {
     void messageOfAReplicaWithAnotherFormattedCountIsRefused() {
         startCluster(3);
 
-        assertThat(leader.raft.observeMembership(Membership.createInitial(5))).isFalse();
-        assertThat(leader.raft.observeMembership(Membership.createInitial(3))).isTrue();
+        assertThat(leader.raft.observeMembership(leader.id % 3 + 1, Membership.createInitial(5)))
+                .isFalse();
+        assertThat(leader.raft.observeMembership(leader.id % 3 + 1, Membership.createInitial(3)))
+                .isTrue();
     }
 
     @ParameterizedTest

@@ -154,7 +154,7 @@ final class TestCluster {
 
     private void deliver(Packet packet, long afterMillis) {
         schedule(packet.to(), afterMillis, raft -> {
-            if (raft.observeMembership(packet.membership())) {
+            if (raft.observeMembership(packet.from(), packet.membership())) {
                 raft.receive(packet.from(), packet.message());
             }
         });

@@ -5,6 +5,7 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.protocol.wire.Lineage;
 import io.cinnabar.reader.ReaderMessage.Demand;
 import io.cinnabar.reader.ReaderMessage.Denial;
 import io.cinnabar.reader.ReaderMessage.Entries;
@@ -34,8 +35,9 @@ import java.util.function.Function;
  *
  * @param formatVersion the sender's cluster version, which a reader stores before it handles the message
  * @param forceIds the forced votes that the sender's log follows; see {@link ReaderMetadata}
+ * @param lineage the sender's history: whole in a heartbeat, and otherwise its last term. Release 0.3 sends none.
  */
-record ReaderFrame(int formatVersion, Set<Long> forceIds, ReaderMessage message) {
+record ReaderFrame(int formatVersion, Set<Long> forceIds, ReaderMessage message, Lineage lineage) {
     /** Ordinals are sent, so constants may only be appended. */
     private enum Type {
         DEMAND,
@@ -56,7 +58,11 @@ record ReaderFrame(int formatVersion, Set<Long> forceIds, ReaderMessage message)
     /** Ignores the fields that a later release appends. */
     static ReaderFrame decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
-        return new ReaderFrame(reader.readUnsignedByte(), readForceIds(reader), decodeMessage(reader));
+        return new ReaderFrame(
+                reader.readUnsignedByte(),
+                readForceIds(reader),
+                decodeMessage(reader),
+                reader.getRemaining() > 0 ? Lineage.decode(reader) : Lineage.EMPTY);
     }
 
     /** Returns the parts of the encoding, which include the entries' payloads without a copy. */
@@ -92,7 +98,7 @@ record ReaderFrame(int formatVersion, Set<Long> forceIds, ReaderMessage message)
             case SourceResponse response ->
                 writer.writeEnum(Type.SOURCE_RESPONSE).writeSizedBytes(response.frame());
         }
-        parts.add(writer.finish());
+        parts.add(lineage.encode(writer).finish());
         return parts.toArray(byte[][]::new);
     }
 

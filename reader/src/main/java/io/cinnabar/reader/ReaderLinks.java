@@ -1,10 +1,12 @@
 package io.cinnabar.reader;
 
 import io.cinnabar.cluster.ClusterVersion;
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.ReaderTransport;
 import io.cinnabar.protocol.MalformedMessageException;
+import io.cinnabar.protocol.wire.Lineage;
 import io.cinnabar.protocol.wire.ReaderIds;
 import java.util.Arrays;
 import java.util.Set;
@@ -32,6 +34,7 @@ final class ReaderLinks implements PeerListener, ReaderMessage.Sender {
     private final ClusterVersion version;
     private final Executor core;
     private final Handler handler;
+    private CurrentLineage currentLineage = new CurrentLineage(Lineage.EMPTY, /* isPinned= */ false);
 
     ReaderLinks(ReaderTransport transport, ClusterVersion version, Executor core, Handler handler) {
         this.transport = transport;
@@ -43,6 +46,19 @@ final class ReaderLinks implements PeerListener, ReaderMessage.Sender {
     /** Returns the recovery's message in {@code message}, which starts with its {@code PeerMessageType}. */
     static byte[] removeMessageType(byte[] message) {
         return Arrays.copyOfRange(message, 1, message.length);
+    }
+
+    /** Sets the history that each frame announces. It precedes the first frame. */
+    void setLineage(CurrentLineage lineage) {
+        currentLineage = lineage;
+    }
+
+    CurrentLineage getLineage() {
+        return currentLineage;
+    }
+
+    boolean isOfOtherHistory(ReaderFrame frame) {
+        return currentLineage.get().conflictsWith(frame.lineage());
     }
 
     /** Returns the transport on which a source answers the readers that rejoin. */
@@ -62,8 +78,11 @@ final class ReaderLinks implements PeerListener, ReaderMessage.Sender {
 
     @Override
     public void send(int memberId, ReaderMessage message) {
+        Lineage lineage = currentLineage
+                .get()
+                .limitTerms(message instanceof ReaderMessage.Heartbeat ? Lineage.MAX_TERM_COUNT : 1);
         transport.sendControlParts(
-                memberId, new ReaderFrame(version.getCurrent(), handler.getForceIds(), message).encodeParts());
+                memberId, new ReaderFrame(version.getCurrent(), handler.getForceIds(), message, lineage).encodeParts());
     }
 
     @Override

@@ -1,9 +1,13 @@
 package io.cinnabar.reader;
 
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.consensus.CommittedLog;
 import io.cinnabar.consensus.LogOutput;
 import io.cinnabar.consensus.ObserverTail;
+import io.cinnabar.consensus.RaftMetadata;
 import io.cinnabar.consensus.RaftSettings;
+import io.cinnabar.engine.FormatVersion;
+import io.cinnabar.protocol.wire.Lineage;
 import io.cinnabar.recovery.LogView;
 import io.cinnabar.replica.ManagedLog;
 import io.cinnabar.replica.ReplicaEnvironment;
@@ -50,6 +54,8 @@ final class ReaderLog implements CommittedLog, ManagedLog, LogOutput {
 
     private boolean isAwaitingRepair;
     private long nextWriteNanos;
+    private List<Lineage.TermStart> storedStarts = List.of();
+    private boolean isStoringLineage;
 
     ReaderLog(
             ReplicaEnvironment environment,
@@ -64,6 +70,7 @@ final class ReaderLog implements CommittedLog, ManagedLog, LogOutput {
         this.view = view;
         this.listener = listener;
         tail = new ObserverTail(settings, storage.restartState(), this);
+        environment.transport().setLineage(tail.getLineage());
         nextWriteNanos = environment.getNanos();
     }
 
@@ -73,7 +80,7 @@ final class ReaderLog implements CommittedLog, ManagedLog, LogOutput {
                 .wrapExecutor(environment.executors().metadata())
                 .execute(() -> {
                     if (storage.directory().getCondition() != DataDirectory.Condition.INTACT) {
-                        storage.directory().writeMetadata(new byte[0], 0);
+                        storage.directory().writeMetadata(storage.restartState().metadata(), 0);
                     }
                     core.execute(() -> storage.log()
                             .start(
@@ -108,10 +115,29 @@ final class ReaderLog implements CommittedLog, ManagedLog, LogOutput {
     }
 
     void flush(long nowNanos) {
-        if (nowNanos - nextWriteNanos >= 0 || tail.getPendingRatio() > MAX_UNWRITTEN_RATIO) {
+        storeLineageIfChanged();
+        if (!isStoringLineage && (nowNanos - nextWriteNanos >= 0 || tail.getPendingRatio() > MAX_UNWRITTEN_RATIO)) {
             nextWriteNanos = nowNanos + WRITE_INTERVAL_NANOS;
             tail.flush(storage.checkpoints().getPoint().index());
         }
+    }
+
+    /** A term reaches the disk before its entries do. */
+    private void storeLineageIfChanged() {
+        Lineage lineage = getLineage().get();
+        if (isStoringLineage
+                || environment.version().getCurrent() < FormatVersion.V8
+                || lineage.starts().equals(storedStarts)) {
+            return;
+        }
+        isStoringLineage = true;
+        storedStarts = lineage.starts();
+        storage.deferredWrites()
+                .wrapExecutor(environment.executors().metadata())
+                .execute(() -> {
+                    storage.directory().writeMetadata(RaftMetadata.encodeLineage(lineage), 0);
+                    core.execute(() -> isStoringLineage = false);
+                });
     }
 
     private void onSynced(long sequence) {
@@ -151,6 +177,11 @@ final class ReaderLog implements CommittedLog, ManagedLog, LogOutput {
     }
 
     @Override
+    public CurrentLineage getLineage() {
+        return tail.getLineage();
+    }
+
+    @Override
     public LogView getView() {
         return new LogView(
                 getLastTerm(),
@@ -163,6 +194,7 @@ final class ReaderLog implements CommittedLog, ManagedLog, LogOutput {
                 isBehindTail(),
                 /* isVoting= */ false,
                 isAwaitingRepair,
+                /* isStale= */ false,
                 isBehindTail() && !isAwaitingRepair && !tail.isSkipPending(),
                 hasCapacity());
     }

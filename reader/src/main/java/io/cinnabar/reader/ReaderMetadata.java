@@ -3,8 +3,8 @@ package io.cinnabar.reader;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.replica.storage.AbandonedData;
 import io.cinnabar.storage.file.FileSystem;
-import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * What a reader stores beside its log and its checkpoint.
  *
  * @param forceIds the forced votes that its data follows. A later one may have discarded entries that the reader holds.
- * @param isAbandoned whether such a vote has happened, so that the next start erases the directory
+ * @param isAbandoned whether such a vote or a rollback has happened, so that the next start erases the directory
  * @param votersById the voters' latest addresses, which may have changed since the reader was added
  */
 public record ReaderMetadata(Set<Long> forceIds, boolean isAbandoned, Map<Integer, ReplicaAddress> votersById) {
@@ -34,16 +34,8 @@ public record ReaderMetadata(Set<Long> forceIds, boolean isAbandoned, Map<Intege
         if (!read(fileSystem).isAbandoned()) {
             return;
         }
-        try (FileSystem.DirectoryLock _ = fileSystem.lock(DataDirectory.LOCK_NAME)) {
-            LOGGER.warn("erasing directory={}, whose data precedes a forced vote", fileSystem.getDirectoryPath());
-            Set<String> keptNames = Set.of(FILE_NAME, DataDirectory.LOCK_NAME, DataDirectory.TLS_MARKER_NAME);
-            fileSystem.listFiles().stream()
-                    .filter(name -> !keptNames.contains(name))
-                    .forEach(fileSystem::delete);
-            fileSystem.syncDirectory();
-            fileSystem.delete(FILE_NAME);
-            fileSystem.syncDirectory();
-        }
+        LOGGER.warn("erasing directory={}, whose history the cluster has abandoned", fileSystem.getDirectoryPath());
+        AbandonedData.removeFiles(fileSystem, FILE_NAME, fileSystem::delete);
     }
 
     /** Without the file, the data follows no forced vote, so any that the cluster has had erases it. */

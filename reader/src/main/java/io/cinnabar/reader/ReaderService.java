@@ -72,6 +72,7 @@ public final class ReaderService {
         host = registry.getReaderHost();
         Handler handler = new Handler();
         links = new ReaderLinks(transport, environment.version(), registry.getCoreExecutor(), handler);
+        links.setLineage(host.getCommittedLog().getLineage());
         supplier = new ReaderSupplier(
                 host.getCommittedLog(),
                 host.createReadIndexSource(handler),
@@ -198,7 +199,10 @@ public final class ReaderService {
             LogView log = host.getLog().getView();
             if (frame.message() instanceof Report report) {
                 handleReport(readerId, report, log);
-            } else if (table != ReaderTable.EMPTY && !table.isRemoved(readerId) && log.isVoting()) {
+            } else if (table != ReaderTable.EMPTY
+                    && !table.isRemoved(readerId)
+                    && log.isVoting()
+                    && !links.isOfOtherHistory(frame)) {
                 // A voter that does not vote may not know yet of a removal, or of a forced vote.
                 handleRequest(readerId, frame.message());
             }

@@ -1,5 +1,6 @@
 package io.cinnabar.reader;
 
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.Site;
@@ -37,15 +38,15 @@ final class SourceSlots implements PeerTransport {
     private static final Site OTHER = new Site("other", Site.LAST_RANK);
 
     private final int readerId;
-    private final ReaderMessage.Sender sender;
+    private final ReaderLinks links;
     private final Topology topology = new Topology(OWN_ID, 1 + SLOT_COUNT, PREFERRED);
 
     /** Is replaced as a whole, because network threads read it. */
     private volatile Map<Integer, Integer> slotIdsByMemberId = Map.of();
 
-    SourceSlots(int readerId, ReaderMessage.Sender sender) {
+    SourceSlots(int readerId, ReaderLinks links) {
         this.readerId = readerId;
-        this.sender = sender;
+        this.links = links;
     }
 
     Topology getTopology() {
@@ -111,6 +112,11 @@ final class SourceSlots implements PeerTransport {
 
     /** Drops all but the messages of recovery: no voter may hear of a reader's digests or memory. */
     @Override
+    public void setLineage(CurrentLineage lineage) {
+        links.setLineage(lineage);
+    }
+
+    @Override
     public void sendControl(int slotId, byte[] message) {
         if (message[0] == PeerMessageType.RECOVERY.ordinal()) {
             sendBulk(slotId, 0, ReaderLinks.removeMessageType(message));
@@ -122,7 +128,7 @@ final class SourceSlots implements PeerTransport {
     public void sendBulk(int slotId, int streamIndex, byte[] message) {
         slotIdsByMemberId.forEach((memberId, assignedId) -> {
             if (assignedId == slotId) {
-                sender.send(memberId, new ReaderMessage.SourceRequest(MessageCodec.decode(message)));
+                links.send(memberId, new ReaderMessage.SourceRequest(MessageCodec.decode(message)));
             }
         });
     }

@@ -3,12 +3,14 @@ package io.cinnabar.reader;
 import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.ReaderTransport;
 import io.cinnabar.cluster.ReplicaAddress;
+import io.cinnabar.protocol.wire.HistoryReport;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.ReaderList;
 import io.cinnabar.reader.ReaderMessage.Heartbeat;
 import io.cinnabar.reader.ReaderMessage.MarkerRequest;
 import io.cinnabar.reader.ReaderMessage.Report;
 import io.cinnabar.reader.ReaderMessage.SourceResponse;
+import io.cinnabar.replica.AbandonedHistoryException;
 import io.cinnabar.replica.ReplicaEnvironment;
 import io.cinnabar.replica.status.ReaderState;
 import io.cinnabar.replica.storage.DeferredWrites;
@@ -173,14 +175,22 @@ final class Upstream implements ReaderLinks.Handler {
                 || !acceptVersion(frame.formatVersion(), isReader)) {
             return;
         }
+        boolean isAuthoritative =
+                !isReader && frame.message() instanceof Heartbeat heartbeat && heartbeat.leaderId() != 0;
         if (!frame.forceIds().equals(metadata.forceIds())) {
-            boolean isLater = !isReader
-                    && frame.message() instanceof Heartbeat heartbeat
-                    && heartbeat.leaderId() != 0
-                    && !metadata.forceIds().containsAll(frame.forceIds());
+            boolean isLater = isAuthoritative && !metadata.forceIds().containsAll(frame.forceIds());
             if (!isLater || !tryAdoptHistory(frame.forceIds())) {
                 return;
             }
+        }
+        if (isAuthoritative
+                && !links.getLineage()
+                        .tryAcceptReport(memberId, new HistoryReport(frame.lineage(), HistoryReport.State.TRUSTED))) {
+            abandonData();
+            return;
+        }
+        if (!isAuthoritative && links.isOfOtherHistory(frame)) {
+            return;
         }
         switch (frame.message()) {
             case Heartbeat heartbeat when !isReader -> handleHeartbeat(memberId, heartbeat);
@@ -217,16 +227,23 @@ final class Upstream implements ReaderLinks.Handler {
         return version <= own.getCurrent();
     }
 
-    /** Only a reader without data can follow a forced vote. Any other stops, and its next start erases its data. */
+    /** Only a reader without data can follow a forced vote. */
     private boolean tryAdoptHistory(Set<Long> forceIds) {
-        boolean isAbandoned = listener.hasData();
-        storeMetadata(new ReaderMetadata(isAbandoned ? metadata.forceIds() : forceIds, isAbandoned, votersById));
-        if (isAbandoned) {
-            file.whenStored(() -> {
-                throw new AbandonedHistoryException();
-            });
+        if (listener.hasData()) {
+            abandonData();
+            return false;
         }
-        return !isAbandoned;
+        storeMetadata(new ReaderMetadata(forceIds, /* isAbandoned= */ false, votersById));
+        return true;
+    }
+
+    /** Stops this reader, whose next start erases its data. */
+    private void abandonData() {
+        storeMetadata(new ReaderMetadata(metadata.forceIds(), /* isAbandoned= */ true, votersById));
+        file.whenStored(() -> {
+            throw new AbandonedHistoryException(
+                    "a vote was forced, or the voters were rolled back, since this reader received its data: start it again, and it fetches the whole state");
+        });
     }
 
     private void handleHeartbeat(int voterId, Heartbeat heartbeat) {

@@ -31,6 +31,9 @@ final class LogCatchUp {
     /** Whether the present pull shares its links with a transfer, and no entries commit meanwhile. */
     private boolean isPullingBesideTransfer;
 
+    /** The first entry that the last {@link #pull} has passed to the log, or 0. */
+    private long offeredIndex;
+
     private long maxBytesAfterGap = Long.MAX_VALUE;
     private long sampleNanos;
     private long sampledCommitIndex = Long.MAX_VALUE;
@@ -133,8 +136,12 @@ final class LogCatchUp {
             setMode(Mode.FOLLOWING);
             return;
         }
+        if (offeredIndex == log.commitIndex() + 1) {
+            puller.stop(); // The log has refused these entries, which are of another history.
+        }
         puller.setRange(log.commitIndex() + 1, Long.MAX_VALUE);
         List<LogEntry> entries = log.canAppend() ? puller.getEntries(log.commitIndex() + 1) : List.of();
+        offeredIndex = entries.isEmpty() ? 0 : entries.getFirst().index();
         if (!entries.isEmpty()) {
             effects.add(new AppendCommitted(sources.getHighestTerm(), entries));
         }

@@ -11,6 +11,7 @@ package io.cinnabar.recovery;
  * @param isBehindLeaderTail whether the leader has reported that its in-memory tail does not reach this follower
  * @param isVoting whether this replica's acknowledgements count for new commits
  * @param isAwaitingRepair whether {@link RecoveryEffect.InstallSnapshot} would discard the whole log
+ * @param isStale whether the disk is not trusted, and so may be of an abandoned history
  * @param canSkip whether {@link RecoveryEffect.Skip} would take effect
  * @param canAppend false while too many bytes wait for a sync
  */
@@ -25,6 +26,7 @@ public record LogView(
         boolean isBehindLeaderTail,
         boolean isVoting,
         boolean isAwaitingRepair,
+        boolean isStale,
         boolean canSkip,
         boolean canAppend) {
     public boolean hasLeader() {

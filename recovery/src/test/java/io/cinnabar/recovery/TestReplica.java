@@ -245,6 +245,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 !isBehindLeaderTail(),
                 isMarkedForRepair,
                 false,
+                false,
                 canAppend());
     }
 

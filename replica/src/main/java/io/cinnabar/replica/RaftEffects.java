@@ -1,6 +1,7 @@
 package io.cinnabar.replica;
 
 import io.cinnabar.cluster.ClaimKind;
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.Topology;
@@ -12,12 +13,14 @@ import io.cinnabar.consensus.RaftMessageCodec;
 import io.cinnabar.consensus.RaftOutput;
 import io.cinnabar.consensus.ReadIndexSource;
 import io.cinnabar.consensus.VotingState;
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.replica.payload.PayloadDistributor;
 import io.cinnabar.replica.payload.PayloadResolver;
 import io.cinnabar.replica.request.ReadPipeline;
 import io.cinnabar.replica.status.LatencyHistogram;
 import io.cinnabar.replica.status.LogTimeMonitor;
+import io.cinnabar.replica.storage.AbandonedData;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.SkipPoint;
@@ -44,6 +47,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     private ReaderHost.@Nullable ReadIndexListener readerListener;
     private boolean isLogStarted;
     private boolean hasBeenConfirmed;
+    private boolean isAbandoned;
     private long pendingMetadataSequence;
 
     /** That of the last metadata write that has begun. */
@@ -77,6 +81,7 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
                 environment.incarnation());
         storedMembership = raft.getMembership();
         publishMembership();
+        environment.transport().setLineage(raft.getLineage());
         payloads = new PayloadResolver(
                 settings.raft().maxCacheBytes(),
                 environment.transport(),
@@ -90,12 +95,14 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
 
     void register(ReplicaRegistry registry) {
         registry.addStatusWarning(() -> hasBeenConfirmed ? null : storage.describeCopy());
+        registry.addStatusWarning(raft::describeFork);
+        registry.addTickListener(_ -> stopIfAbandoned());
         PeerMessageRouter router = registry.getPeerRouter();
         router.registerDecoder(PeerMessageType.RAFT, (peerId, body) -> {
             Membership membership = Membership.decode(body);
             RaftMessage message = RaftMessageCodec.decode(body);
             return () -> {
-                if (raft.observeMembership(membership)) {
+                if (raft.observeMembership(peerId, membership)) {
                     receive(peerId, message);
                 }
             };
@@ -105,6 +112,20 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
         router.addDisconnectionListener(raft::onPeerDisconnected);
         router.setSupersessionListener(raft::onSuperseded);
         registry.addEntryListener(payloads::onDispatched);
+    }
+
+    private void stopIfAbandoned() {
+        if (isAbandoned || !raft.isHistoryAbandoned()) {
+            return;
+        }
+        isAbandoned = true;
+        storage.deferredWrites()
+                .wrapExecutor(environment.executors().metadata())
+                .execute(() -> {
+                    AbandonedData.createMarker(environment.fileSystem());
+                    throw new AbandonedHistoryException(
+                            "a majority commits in a history that has forked from this replica's, which starts again without its data");
+                });
     }
 
     private void receive(int peerId, RaftMessage message) {
@@ -137,6 +158,9 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     void flush() {
         if (raft.hasGap()) {
             raft.onCheckpointSynced(storage.checkpoints().getPoint().index());
+        }
+        if (environment.version().getCurrent() >= FormatVersion.V8) {
+            raft.enableLineage();
         }
         raft.flush();
         publishMembership();
@@ -298,6 +322,11 @@ public final class RaftEffects implements RaftOutput, CommittedLog, ReadIndexSou
     @Override
     public @Nullable LogEntry getEntry(long index) {
         return raft.getEntry(index);
+    }
+
+    @Override
+    public CurrentLineage getLineage() {
+        return raft.getLineage();
     }
 
     @Override

@@ -43,6 +43,7 @@ final class VoterLog implements ManagedLog {
                 raft.isBehindLeaderTail(),
                 isVoting(),
                 raft.isAwaitingRepair(),
+                raft.getLineage().isStale(),
                 raft.canSkip(),
                 raft.canAppendCommitted());
     }

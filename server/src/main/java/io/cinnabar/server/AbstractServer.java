@@ -2,6 +2,7 @@ package io.cinnabar.server;
 
 import io.cinnabar.api.endpoint.HttpApi;
 import io.cinnabar.api.http.HttpSettings;
+import io.cinnabar.replica.AbandonedHistoryException;
 import io.cinnabar.transport.RemovedReplicaException;
 import java.io.IOException;
 import java.time.Duration;
@@ -86,7 +87,7 @@ public abstract sealed class AbstractServer implements AutoCloseable permits Ser
     }
 
     final void onTaskFailure(Thread thread, Throwable cause) {
-        if (cause instanceof RemovedReplicaException) {
+        if (cause instanceof RemovedReplicaException || cause instanceof AbandonedHistoryException) {
             LOGGER.warn("{}", cause.getMessage());
         } else {
             LOGGER.error("the replica stops, because a task failed on thread={}", thread.getName(), cause);

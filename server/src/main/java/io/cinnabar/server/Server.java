@@ -6,7 +6,6 @@ import io.cinnabar.api.endpoint.HttpApi;
 import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.api.metrics.ReplicaMonitor;
 import io.cinnabar.backup.ArchiveSource;
-import io.cinnabar.backup.BackupLinkPurger;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.CurrentMembership;
@@ -25,6 +24,7 @@ import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.runtime.CommitWitness;
 import io.cinnabar.server.runtime.FullDiskRetry;
 import io.cinnabar.server.runtime.MachineMemory;
+import io.cinnabar.server.runtime.ObsoleteDirectories;
 import io.cinnabar.server.runtime.ProcessOutput;
 import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.ResidentMemory;
@@ -91,6 +91,9 @@ public final class Server extends AbstractServer {
             closeActions.add(threads::close);
             Executor background = threads.getBackground();
             background.execute(Transport::preload);
+            ObsoleteDirectories obsoleteDirectories =
+                    new ObsoleteDirectories(configuration.dataDirectory(), background);
+            obsoleteDirectories.moveAbandonedData();
             SpaceReclaimer reclaimer = new SpaceReclaimer();
             FileSystem fileSystem = new GuardedFileSystem(
                     new DiskFileSystem(configuration.dataDirectory(), reclaimer::tryReclaim),
@@ -166,23 +169,18 @@ public final class Server extends AbstractServer {
                     new NettyReaderTransport(configuration.cluster().clusterId(), replicaId, security);
             closeActions.addFirst(readerTransport::close);
             ReplicaStorage openedStorage = storage;
-            replica = Replica.start(
-                    environment,
-                    configuration.settings(),
-                    storage,
-                    new BackupLinkPurger(configuration.dataDirectory(), background),
-                    registry -> {
-                        feed.register(registry);
-                        archiveSource.register(registry);
-                        ReaderService readers = new ReaderService(
-                                environment,
-                                configuration.settings(),
-                                openedStorage,
-                                registry,
-                                readerTransport,
-                                this::mapAddresses);
-                        readerTransport.start(readers.getListener(), transport);
-                    });
+            replica = Replica.start(environment, configuration.settings(), storage, obsoleteDirectories, registry -> {
+                feed.register(registry);
+                archiveSource.register(registry);
+                ReaderService readers = new ReaderService(
+                        environment,
+                        configuration.settings(),
+                        openedStorage,
+                        registry,
+                        readerTransport,
+                        this::mapAddresses);
+                readerTransport.start(readers.getListener(), transport);
+            });
             closeActions.remove(closeStorage);
             closeActions.addLast(archiveSource::close);
             closeActions.addLast(feed::close);

@@ -3,12 +3,14 @@ package io.cinnabar.transport;
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ClusterVersion;
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.wire.ConnectionError.Code;
 import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.Lineage;
 import io.cinnabar.protocol.wire.Member;
 import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.protocol.wire.PeerHello;
@@ -21,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +49,7 @@ public final class MemberTable {
     private final ClusterVersion version;
     private final Object storeLock = new Object();
     private volatile List<Member> members;
+    private volatile CurrentLineage lineage = new CurrentLineage(Lineage.EMPTY, /* isPinned= */ false);
     private volatile boolean isDurable = true;
     private volatile Runnable changeListener = () -> {};
     private volatile Runnable supersessionListener = () -> {};
@@ -185,15 +189,24 @@ public final class MemberTable {
         return members;
     }
 
-    /** Returns whether {@code hello}, which this table created, still has its members and versions. */
+    /** Returns whether {@code hello}, which this table created, still has its members, versions and terms. */
     @SuppressWarnings("ReferenceEquality") // Precedes every message, and each change replaces the object.
-    boolean isCurrent(PeerHello hello) {
-        return hello.members() == members && hello.versions() == version.getRange();
+    public boolean isCurrent(PeerHello hello) {
+        return hello.members() == members
+                && hello.versions() == version.getRange()
+                && lineage.isCurrent(hello.history());
     }
 
     public PeerHello createHello(int peerId, int laneIndex) {
         return new PeerHello(
-                configuration.clusterId(), replicaId, peerId, laneIndex, processId, members, version.getRange());
+                configuration.clusterId(),
+                replicaId,
+                peerId,
+                laneIndex,
+                processId,
+                members,
+                version.getRange(),
+                lineage.createReport());
     }
 
     /** Returns whether the table's generations and epochs, and the own claim, would survive a restart. */
@@ -258,6 +271,11 @@ public final class MemberTable {
         supersessionListener = onSuperseded;
     }
 
+    /** Sets the history that hellos announce and must match. It precedes the first connection. */
+    public void setLineage(CurrentLineage newLineage) {
+        lineage = newLineage;
+    }
+
     /** Holds back messages until the claim is durable. Announced earlier, it could supersede the next start. */
     public synchronized void claimReplicaId(ClaimKind kind) {
         if (isReplaced()) {
@@ -281,7 +299,8 @@ public final class MemberTable {
      * Adopts the members and the version of an authenticated peer. A higher version blocks for one synced write. If
      * that fails, it is repeated in the background, so that a later connection succeeds.
      *
-     * @throws ConnectionException if the process or machine at either end has a successor, or a release that is too old
+     * @throws ConnectionException if the process or machine at either end has a successor or a release that is too old, or
+     *     if their histories have forked
      */
     public void acceptHello(PeerHello hello) {
         if (!hello.versions().overlaps(version.getRange())) {
@@ -290,6 +309,7 @@ public final class MemberTable {
                     "replicaId=%d runs at format versions=%s, but replicaId=%d at versions=%s; install the later release on both"
                             .formatted(hello.senderId(), hello.versions(), replicaId, version.getRange()));
         }
+        acceptHistory(hello);
         acceptMembers(hello);
         int peerVersion = hello.versions().min();
         try {
@@ -299,6 +319,24 @@ public final class MemberTable {
             background.execute(() -> version.raiseTo(peerVersion));
             throw e;
         }
+    }
+
+    /** A replacement or a removal in another history must not reach this table, nor pass through it. */
+    private void acceptHistory(PeerHello hello) {
+        if (!lineage.tryAcceptReport(hello.senderId(), hello.history())
+                || (hasLaterGeneration(hello.members()) && !lineage.tryPinToPeer(hello.senderId()))) {
+            throw new ConnectionException(
+                    Code.WRONG_CLUSTER,
+                    "the histories of replicaId=%d and replicaId=%d have forked"
+                            .formatted(hello.senderId(), replicaId));
+        }
+    }
+
+    private boolean hasLaterGeneration(List<Member> announced) {
+        List<Member> known = members;
+        return IntStream.range(0, announced.size())
+                .anyMatch(index -> announced.get(index).generation()
+                        > getMember(known, index + 1).generation());
     }
 
     /** Is {@link #mergeMembers} for a peer whose claim, if it has one, is the highest. */

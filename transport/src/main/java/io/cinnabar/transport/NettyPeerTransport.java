@@ -3,6 +3,7 @@ package io.cinnabar.transport;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.ReplicaAddress;
@@ -55,6 +56,9 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
     /** Like {@link #earlyClaim}. */
     private ReplicaSet earlyRemovedIds = ReplicaSet.EMPTY;
 
+    /** Like {@link #earlyClaim}. */
+    private @Nullable CurrentLineage lineage;
+
     /** Creates a transport that drops every message until {@link #start}. */
     public NettyPeerTransport(
             ClusterConfiguration configuration, int replicaId, ServerSecurity security, PeerSettings settings) {
@@ -79,6 +83,9 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
         members.setListeners(() -> handleMemberChange(members), peerListener::onSuperseded);
         listener = peerListener;
         synchronized (this) {
+            if (lineage != null) {
+                members.setLineage(lineage);
+            }
             memberTable = members;
             members.removeReplicas(earlyRemovedIds);
             if (earlyClaim != null) {
@@ -116,6 +123,11 @@ public final class NettyPeerTransport implements PeerTransport, AutoCloseable {
      */
     public Executor getControlExecutor() {
         return task -> Transport.tryExecute(controlLoop, task);
+    }
+
+    @Override
+    public synchronized void setLineage(CurrentLineage newLineage) {
+        lineage = newLineage;
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.cinnabar.client.transport.FramedConnection;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.protocol.MalformedMessageException;
 import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.netty.channel.Channel;
@@ -42,6 +43,7 @@ final class PeerConnection extends FramedConnection {
         super(channel);
         this.transport = transport;
         this.dialler = dialler;
+        setFrameLimits(PeerHello.MAX_BYTES, Frame.MAX_HANDSHAKE_BYTES);
     }
 
     static void attach(Channel channel, NettyPeerTransport transport, @Nullable Lane dialler) {
@@ -124,10 +126,10 @@ final class PeerConnection extends FramedConnection {
         }
         try {
             transport.getMemberTable().acceptHello(hello);
-        } catch (ConnectionException replaced) {
-            // A replaced machine learns of its successor from this table.
+        } catch (ConnectionException refusal) {
+            // From this hello a replaced machine learns of its successor, and a forked replica of the other history.
             sendHello(target);
-            throw replaced;
+            throw refusal;
         }
         peerHello = hello;
         if (dialler == null && !transport.getHandshakes().completeHandshake(channel)) {

@@ -88,9 +88,10 @@ final class DataDirectories implements AutoCloseable {
                     .setDefaultValueProvider(new ConfigurationDefaults())
                     .parseArgs(argument.toAbsolutePath().toString());
             isUnauthenticated &= replica.isUnauthenticated();
+            // A reader's configuration has no replica id, so only its data directory identifies it.
             addDirectory(
                     replica.resolveDataDirectory().toRealPath(),
-                    DirectoryIdentity.of(replica.getCluster(), replica.replicaId));
+                    replica.replicaId == 0 ? null : DirectoryIdentity.of(replica.getCluster(), replica.replicaId));
         } else {
             isUnauthenticated = false;
             addDirectory(argument.toRealPath(), null);

@@ -13,11 +13,13 @@ import io.cinnabar.feed.FeedSettings;
 import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.replica.AbandonedHistoryException;
 import io.cinnabar.replica.ReplicaSettings;
 import io.cinnabar.replica.maintenance.MaintenanceSettings;
 import io.cinnabar.server.AbstractServer;
 import io.cinnabar.server.ReaderServer;
 import io.cinnabar.server.Server;
+import io.cinnabar.server.StartMode;
 import io.cinnabar.server.config.RollbackSettings;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.runtime.JavaHeapPrefaulter;
@@ -27,6 +29,7 @@ import io.cinnabar.storage.log.LogSettings;
 import io.cinnabar.transport.RemovedReplicaException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -166,15 +169,31 @@ public final class StartCommand implements Callable<Integer> {
         AbstractServer server = readerNumber != 0
                 ? exitAtRemoval(startReader())
                 : isStandby ? Standby.takeOver(createConfiguration(), this::reloadConfiguration) : startServer();
+        while (runUntilAbandoned(server, started)) {
+            started.set(null);
+            server.close();
+            server = new Server(
+                    createConfiguration(),
+                    InventoryStateMachine::create,
+                    new StartMode(ManagementFactory.getRuntimeMXBean().getUptime(), isStandby));
+        }
+        return ExitCode.SOFTWARE;
+    }
+
+    /** Returns true when a voter must start again without its data. Any other failure ends the process. */
+    private static boolean runUntilAbandoned(AbstractServer server, AtomicReference<AbstractServer> started) {
         started.set(server);
         server.startHttp(HttpSettings.DEFAULT);
-
-        // The disk is consistent at every instant, so the process ends without freeing anything.
-        server.getFailure()
-                .thenAccept(cause ->
-                        haltProcess(cause instanceof RemovedReplicaException ? ExitCode.OK : ExitCode.SOFTWARE))
+        return server.getFailure()
+                .thenApply(cause -> {
+                    if (server instanceof Server && cause instanceof AbandonedHistoryException) {
+                        return true;
+                    }
+                    // The disk is consistent at every instant, so the process ends without freeing anything.
+                    haltProcess(cause instanceof RemovedReplicaException ? ExitCode.OK : ExitCode.SOFTWARE);
+                    return false;
+                })
                 .join();
-        return ExitCode.SOFTWARE;
     }
 
     /** Does what a replica's process needs once, before {@link #startServer}. */

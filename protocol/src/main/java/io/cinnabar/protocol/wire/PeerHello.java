@@ -9,7 +9,7 @@ import java.util.UUID;
 
 /**
  * Opens a connection between replicas. The dialling side sends one and the accepting side answers with its own. Either
- * side repeats it when its {@code members} or {@code versions} change.
+ * side repeats it when its {@code members}, its {@code versions} or the terms of its {@code history} change.
  *
  * @param laneIndex 0 for the control connection; 1 to 4 for a bulk connection; 5 for payloads
  * @param processId random for each start of the sender, so that connections to its earlier process can be closed
@@ -23,9 +23,30 @@ public record PeerHello(
         int laneIndex,
         long processId,
         List<Member> members,
-        VersionRange versions) {
+        VersionRange versions,
+        HistoryReport history) {
+    /** The limit of a hello from cluster version 8 on. */
+    public static final int MAX_BYTES = Frame.MAX_HANDSHAKE_BYTES + Lineage.MAX_ENCODED_BYTES;
+
+    /** Keeps a hello within the limit of release 0.3, which ignores the history. */
+    private static final int MAX_VERSION_7_TERM_COUNT = 16;
+
+    private static final int LAST_VERSION_WITH_SHORT_HELLO = 7;
+
     public PeerHello {
         members = List.copyOf(members);
+    }
+
+    /** Creates a hello without a history, as release 0.3 sends it. */
+    public PeerHello(
+            UUID clusterId,
+            int senderId,
+            int receiverId,
+            int laneIndex,
+            long processId,
+            List<Member> members,
+            VersionRange versions) {
+        this(clusterId, senderId, receiverId, laneIndex, processId, members, versions, HistoryReport.NONE);
     }
 
     /** Ignores the fields that a later release appends. */
@@ -38,7 +59,8 @@ public record PeerHello(
                 reader.readUnsignedByte(),
                 reader.readLong(),
                 reader.readList(Member::decode),
-                VersionRange.decode(reader));
+                VersionRange.decode(reader),
+                reader.getRemaining() > 0 ? HistoryReport.decode(reader) : HistoryReport.NONE);
     }
 
     public long getSenderGeneration() {
@@ -66,6 +88,12 @@ public record PeerHello(
                 .writeByte(laneIndex)
                 .writeLong(processId)
                 .writeList(members, Member::encode);
-        return versions.encode(writer).finish();
+        versions.encode(writer);
+        if (!history.equals(HistoryReport.NONE)) {
+            history.encode(
+                    writer,
+                    versions.min() > LAST_VERSION_WITH_SHORT_HELLO ? Lineage.MAX_TERM_COUNT : MAX_VERSION_7_TERM_COUNT);
+        }
+        return writer.finish();
     }
 }

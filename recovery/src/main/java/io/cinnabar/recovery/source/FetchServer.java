@@ -101,10 +101,12 @@ public final class FetchServer {
                     .computeIfAbsent(peerId, _ -> new LogLease())
                     .renew(request, snapshotLeases.isHeldFor(peerId), context.getNanos());
         }
-        boolean canServeDetails = canServeDetails();
+        // A stale disk may be of an abandoned history, whose longer log would attract the peers.
+        boolean isTrusted = !context.host().getLogView().isStale();
+        boolean canServeDetails = isTrusted && canServeDetails();
         Log log = context.log();
         long firstIndex = log.getFirstIndex();
-        long commitIndex = canServeLog ? log.getLastReadableIndex() : 0;
+        long commitIndex = isTrusted && canServeLog ? log.getLastReadableIndex() : 0;
         long logBytes = log.estimateBytes(Math.max(firstIndex, request.nextIndex()), commitIndex);
         long term = context.host().getLogView().term();
         long entryCount = Math.max(0, commitIndex + 1 - Math.max(firstIndex, request.nextIndex()));
@@ -118,8 +120,8 @@ public final class FetchServer {
                         logBytes,
                         entryCount,
                         missingStateBytes,
-                        isCompleteCopy,
-                        canServeState,
+                        isTrusted && isCompleteCopy,
+                        isTrusted && canServeState,
                         canServeDetails));
         if (canServeState && request.base() != null) {
             measureMissingState(request.base(), logBytes, responder);

@@ -411,6 +411,15 @@ public final class DataDirectory implements AutoCloseable {
                         new UUID(reader.readLong(), reader.readLong()), reader.readInt(), reader.readInt());
     }
 
+    /** Returns the metadata, which is empty if it is lost or unreadable. Needs no lock and no write access. */
+    public static byte[] peekMetadata(FileSystem fileSystem) {
+        try {
+            return new MetadataFile(fileSystem).readContent().content();
+        } catch (UnreadableFileException _) {
+            return new byte[0];
+        }
+    }
+
     private static String describeIdentity(byte[] encodedIdentity) {
         ByteReader reader = new ByteReader(encodedIdentity);
         return "clusterId=%s, replicaId=%d, replicaCount=%d"

@@ -60,11 +60,8 @@ final class MetadataFile {
 
     /** Returns the last sealed generation or, if no generation has a seal, the last one. */
     Generation read() {
-        List<Generation> generations = names.stream()
-                .filter(name -> !name.contains("."))
-                .sorted(Comparator.comparing(this::hasSeal))
-                .map(this::readGeneration)
-                .toList();
+        List<Generation> generations =
+                listGenerationNames().stream().map(this::readGeneration).toList();
         if (generations.isEmpty()) {
             return createDamaged(NAME_PREFIX + "-" + getLastNumber());
         }
@@ -106,6 +103,25 @@ final class MetadataFile {
         names = List.of(name, sealName);
         obsoleteNames.forEach(fileSystem::delete);
         return number;
+    }
+
+    /** Returns the metadata of {@link #read} without its condition, for which a read-only view lacks the inodes. */
+    StoredMetadata readContent() {
+        List<String> generationNames = listGenerationNames();
+        ByteReader reader = generationNames.isEmpty() ? null : FORMAT.read(fileSystem, generationNames.getLast());
+        if (reader == null) {
+            return StoredMetadata.NONE;
+        }
+        reader.readBytes(2 * Long.BYTES);
+        return StoredMetadata.decode(reader, ChecksummedContent.readVersion(fileSystem, generationNames.getLast()));
+    }
+
+    /** The current generation is last. */
+    private List<String> listGenerationNames() {
+        return names.stream()
+                .filter(name -> !name.contains("."))
+                .sorted(Comparator.comparing(this::hasSeal))
+                .toList();
     }
 
     private Generation readGeneration(String name) {

@@ -2,9 +2,11 @@ package io.cinnabar.verification.simulation.cluster;
 
 import io.cinnabar.cluster.ClaimKind;
 import io.cinnabar.cluster.ClusterConfiguration;
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.wire.ConnectionException;
+import io.cinnabar.protocol.wire.Lineage;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.storage.file.DiskFullException;
 import io.cinnabar.storage.metadata.DataDirectory;
@@ -24,6 +26,11 @@ final class SimulatedFence {
 
     /** By replica id. Merging an unchanged table for each message would dominate a run's time. */
     private final @Nullable PeerHello[] acceptedHellos;
+
+    /** By replica id. As on a connection, the end of a hello's history is that of the last change or dial. */
+    private final @Nullable PeerHello[] sentHellos = new PeerHello[SimulatedCluster.MAX_ENDPOINT_COUNT + 1];
+
+    private CurrentLineage lineage = new CurrentLineage(Lineage.EMPTY, /* isPinned= */ false);
 
     SimulatedFence(
             DirectoryIdentity identity,
@@ -58,6 +65,15 @@ final class SimulatedFence {
         table.setListeners(this::releaseSends, supersessionListener);
     }
 
+    void setLineage(CurrentLineage newLineage) {
+        lineage = newLineage;
+        table.setLineage(lineage);
+    }
+
+    boolean isOfOtherHistory(PeerHello hello) {
+        return lineage.get().conflictsWith(hello.history().lineage());
+    }
+
     void claimReplicaId(ClaimKind kind) {
         table.claimReplicaId(kind);
     }
@@ -80,21 +96,29 @@ final class SimulatedFence {
 
     /** Without one, each side would refuse and answer the other's hello for ever, since no connection closes here. */
     boolean hasCommonVersion(PeerHello hello) {
-        return createHello(hello.senderId()).versions().overlaps(hello.versions());
+        return getCurrentHello(hello.senderId()).versions().overlaps(hello.versions());
     }
 
     PeerHello createHello(int peerId) {
-        return table.createHello(peerId, 0);
+        PeerHello hello = table.createHello(peerId, 0);
+        sentHellos[peerId] = hello;
+        return hello;
+    }
+
+    private PeerHello getCurrentHello(int peerId) {
+        PeerHello sent = sentHellos[peerId];
+        return sent != null && table.isCurrent(sent) ? sent : createHello(peerId);
     }
 
     void sendWhenDurable(int peerId, Consumer<PeerHello> sender) {
-        heldSends.add(() -> sender.accept(createHello(peerId)));
+        heldSends.add(() -> sender.accept(getCurrentHello(peerId)));
         releaseSends();
     }
 
     /** Returns whether the message that follows {@code hello} is delivered. */
     boolean tryAcceptHello(PeerHello hello) {
-        if (!hello.equals(acceptedHellos[hello.senderId()])) {
+        // A real connection closes when either end finds a fork.
+        if (!hello.equals(acceptedHellos[hello.senderId()]) || isOfOtherHistory(hello)) {
             try {
                 table.acceptHello(hello);
             } catch (ConnectionException | DiskFullException refused) {

@@ -15,10 +15,13 @@ import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.wire.PeerHello;
 import io.cinnabar.reader.ReaderService;
+import io.cinnabar.replica.AbandonedHistoryException;
 import io.cinnabar.replica.Replica;
 import io.cinnabar.replica.ReplicaEnvironment;
+import io.cinnabar.replica.ReplicaObserver;
 import io.cinnabar.replica.ReplicaRegistry;
 import io.cinnabar.replica.request.RequestBatch;
+import io.cinnabar.replica.storage.AbandonedData;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.checkpoint.UncertainCommitException;
 import io.cinnabar.storage.file.DamagedFileException;
@@ -49,6 +52,8 @@ public final class SimulatedMachine {
     /** Far above the real transport's backoff of 250 ms, so that a removed replica runs long enough to meet faults. */
     private static final long REDIAL_DELAY_NANOS = 5 * EventQueue.SECOND;
 
+    private static final long FORK_ANSWER_INTERVAL_NANOS = 250 * EventQueue.MILLISECOND;
+
     private record RunningReplica(
             Replica replica,
             ChangeFeed feed,
@@ -64,9 +69,11 @@ public final class SimulatedMachine {
     private final int endpointId;
     private final MemoryFileSystem disk;
     private final ReplicaChecker checker;
+    private final long[] nextForkAnswerNanos = new long[SimulatedCluster.MAX_ENDPOINT_COUNT + 1];
     private Consumer<Membership> membershipListener = _ -> {};
     private Membership membership;
     private boolean isRetired;
+    private boolean hasAbandonedDisk;
     private MachineProfile profile;
     private VersionRange release;
     private @Nullable RunningReplica process;
@@ -268,6 +275,20 @@ public final class SimulatedMachine {
         disk.losePower();
     }
 
+    /**
+     * Restores the disk of another history, which is that of a second simulation with the same seed. Until the replica has
+     * removed that data, the oracle checks its replies but not what it executes. No process may be running.
+     */
+    public void restoreAbandonedDisk(MemoryFileSystem.Image image, MemoryFileSystem.RestoreMode mode) {
+        network.allowForks();
+        disk.restore(image, mode);
+        hasAbandonedDisk = true;
+    }
+
+    public boolean hasAbandonedDisk() {
+        return hasAbandonedDisk;
+    }
+
     /** Is {@code cinnabar force-vote}. No process may be running. */
     public void forceVoting() {
         ReplicaStorage.forceVoting(disk, identity, getWallMillis());
@@ -352,13 +373,34 @@ public final class SimulatedMachine {
             SimulatedFence fence = requireProcess().fence();
             if (fence.tryAcceptHello(hello)) {
                 action.accept(listener);
+            } else if (fence.isOfOtherHistory(hello)) {
+                answerForkedPeer(fromEndpointId, hello, fence);
             } else if (!fence.isReplaced() && fence.hasCommonVersion(hello)) {
                 network.sendHello(endpointId, fromEndpointId, fence.createHello(hello.senderId()));
             }
         });
     }
 
+    /** Each side refuses the other's answer too, so this has the rate of a real dial. */
+    private void answerForkedPeer(int fromEndpointId, PeerHello hello, SimulatedFence fence) {
+        if (!network.areForksAllowed()) {
+            throw Invariant.ONE_COMMITTED_LOG.createViolation(
+                    "replicaId=%d with %s refuses replicaId=%d with %s",
+                    getId(), fence.createHello(hello.senderId()).history(), hello.senderId(), hello.history());
+        }
+        long nowNanos = context.events().getNanos();
+        if (nowNanos >= nextForkAnswerNanos[fromEndpointId]) {
+            nextForkAnswerNanos[fromEndpointId] = nowNanos + FORK_ANSWER_INTERVAL_NANOS;
+            network.sendHello(endpointId, fromEndpointId, fence.createHello(hello.senderId()));
+        }
+    }
+
     private void openReplica() {
+        if (disk.exists(AbandonedData.MARKER_NAME)) {
+            AbandonedData.removeFiles(disk, AbandonedData.MARKER_NAME, disk::delete);
+            context.trace("replica %d: the abandoned data is removed", getId());
+            hasAbandonedDisk = false;
+        }
         EventQueue events = context.events();
         long nanoOffset = context.random().nextLong(1_000_000 * EventQueue.SECOND);
         SimulatedThreads threads = new SimulatedThreads(context, profile, disk, this::runTask);
@@ -388,10 +430,15 @@ public final class SimulatedMachine {
                 incarnation,
                 storage.directory().getClusterVersion());
         ChangeFeed feed = new ChangeFeed(environment, profile.getFeedSettings());
-        Replica replica = Replica.start(environment, profile.settings(), storage, checker, registry -> {
-            feed.register(registry);
-            registerReaderService(environment, storage, registry);
-        });
+        Replica replica = Replica.start(
+                environment,
+                profile.settings(),
+                storage,
+                hasAbandonedDisk ? ReplicaObserver.NONE : checker,
+                registry -> {
+                    feed.register(registry);
+                    registerReaderService(environment, storage, registry);
+                });
         process =
                 new RunningReplica(replica, feed, threads, replica.getPeerListener(), fence, environment.membership());
         fence.start(process.listener()::onSuperseded);
@@ -472,7 +519,7 @@ public final class SimulatedMachine {
         if (disk.isCrashed()) {
             context.counters().increment(Counter.CRASHES_IN_WRITE);
             exit();
-        } else if (process != null) {
+        } else if (process != null && !hasAbandonedDisk) {
             gaps.observeStep(
                     this, process.replica().getGapIndex(), process.replica().getSkipPoint());
             observeMembership(process.membership().get());
@@ -490,6 +537,12 @@ public final class SimulatedMachine {
     }
 
     private void handleFailure(RuntimeException failure) {
+        if (failure instanceof AbandonedHistoryException) {
+            context.trace("replica %d: %s", getId(), failure);
+            kill();
+            context.events().schedule(0, this::start);
+            return;
+        }
         if (failure instanceof RemovedReplicaException
                 || (failure instanceof IllegalStateException
                         && process != null

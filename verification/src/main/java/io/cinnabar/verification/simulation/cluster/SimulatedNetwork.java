@@ -1,6 +1,7 @@
 package io.cinnabar.verification.simulation.cluster;
 
 import io.cinnabar.cluster.ClaimKind;
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.cluster.PeerListener;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.ReplicaSet;
@@ -63,6 +64,7 @@ public final class SimulatedNetwork {
     private long detailsDelayNanos;
     private long extraLatencyNanos;
     private boolean isBulkBlocked;
+    private boolean areForksAllowed;
     private Noise noise = Noise.NONE;
     private SiteLayout sites = SiteLayout.NONE;
 
@@ -132,6 +134,15 @@ public final class SimulatedNetwork {
         detailsDelayNanos = delayNanos;
     }
 
+    /** Permits disks of several histories. Otherwise a hello that is refused for its history is a violation. */
+    public void allowForks() {
+        areForksAllowed = true;
+    }
+
+    boolean areForksAllowed() {
+        return areForksAllowed;
+    }
+
     /** Delays every message in each direction. */
     public void setExtraLatencyNanos(long nanos) {
         context.trace("network: extraLatencyNanos=%d", nanos);
@@ -195,6 +206,11 @@ public final class SimulatedNetwork {
     PeerTransport createTransport(int fromId, SimulatedFence fence) {
         int replicaId = getMachine(fromId).getId();
         return new PeerTransport() {
+            @Override
+            public void setLineage(CurrentLineage lineage) {
+                fence.setLineage(lineage);
+            }
+
             @Override
             public void claimReplicaId(ClaimKind kind) {
                 fence.claimReplicaId(kind);
