@@ -2,7 +2,6 @@ package io.cinnabar.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.cluster.SimulatedNetwork.LinkState;
 import io.cinnabar.verification.simulation.cluster.SimulatedReader;
 import org.junit.jupiter.api.AfterEach;

@@ -1,10 +1,10 @@
 package io.cinnabar.verification.simulation;
 
-import io.cinnabar.protocol.admin.AdminRequest;
 import static io.cinnabar.verification.simulation.cluster.EventQueue.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.cluster.SiteLayout;
+import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.recovery.RouteChoice;
@@ -124,7 +124,8 @@ class SiteScenarioTests {
         startCluster();
         // Among equal paths, the lower id of a site would be its gateway.
         SimulatedMachine secondInSite = listSite("a").getLast();
-        scenario.getLeader().administer(new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, secondInSite.getId()));
+        scenario.getLeader()
+                .administer(new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, secondInSite.getId()));
         scenario.runMillis(1000);
         assertThat(scenario.getLeader()).isSameAs(secondInSite);
         for (SimulatedMachine first : scenario.getMachines()) {

@@ -162,7 +162,22 @@ class TransferProgressScenarioTests {
 
     @Test
     void receiverCollectsWhileItsCommitWaitsForEntriesOnAShortDisk() {
-        createScenario(12_000, createProfile().setRetentionKib(600).setCacheKib(64), /* seed= */ 8);
+        // The details race with the entries, so any change of timing decides anew which seeds reach that state.
+        for (long seed = 8; !tryReceiveDetailsBeforeEntries(seed); seed++) {
+            assertThat(seed).as("the commit has begun with every seed").isLessThan(40);
+            scenario.close();
+        }
+
+        subject.getDisk().setCapacityBytes(subject.getDisk().getUsedBytes() + 140 * KIB);
+        scenario.waitUntil(this::isSubjectComplete);
+
+        assertThat(subject.getChecker().getFailedTransferCount()).isZero();
+        checkDetailsAfterPowerLoss();
+    }
+
+    /** Returns whether the subject has all details, and its commit has not begun. */
+    private boolean tryReceiveDetailsBeforeEntries(long seed) {
+        createScenario(12_000, createProfile().setRetentionKib(600).setCacheKib(64), seed);
         receiveMostDetails(/* capacityBytes= */ Long.MAX_VALUE);
         DetailedSales.Sale omitted = sales.listSales().getLast();
         sales.cancelSales(index -> index < 60);
@@ -173,15 +188,7 @@ class TransferProgressScenarioTests {
         waitUntilSourcesDrop(omitted);
         restoreBulkLinks();
         scenario.waitUntil(() -> Scenario.hasReached(subject, "details_received"));
-        assertThat(Scenario.hasReached(subject, "details_omitted"))
-                .as("the commit has begun")
-                .isFalse();
-
-        subject.getDisk().setCapacityBytes(subject.getDisk().getUsedBytes() + 140 * KIB);
-        scenario.waitUntil(this::isSubjectComplete);
-
-        assertThat(subject.getChecker().getFailedTransferCount()).isZero();
-        checkDetailsAfterPowerLoss();
+        return !Scenario.hasReached(subject, "details_omitted");
     }
 
     /** The saved progress and the log fill the disk, so that neither a manifest nor the next skip can be stored. */
