@@ -1,8 +1,11 @@
 package io.cinnabar.backup;
 
+import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.ReadOnlyFileSystem;
+import io.cinnabar.storage.file.StorageException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +25,10 @@ import java.util.regex.Pattern;
 /** The base backups and the status of an archive, beside its {@link ArchiveLog}. Its methods do I/O. */
 record ArchiveDirectory(Path path) {
     record Base(Path file, long index, long logTime) {}
+
+    interface EntryConsumer {
+        void acceptEntry(ArchiveSegment segment, LogEntry entry) throws IOException;
+    }
 
     private static final Pattern BASE_NAME = Pattern.compile("base-(\\d{1,18})-(\\d{1,18})\\.backup");
     private static final String CLUSTER_NAME = "cluster-id";
@@ -30,6 +38,10 @@ record ArchiveDirectory(Path path) {
 
     FileSystem openFiles() {
         return new DiskFileSystem(path);
+    }
+
+    private ReadOnlyFileSystem openReadOnlyFiles() {
+        return ReadOnlyFileSystem.openUnlocked(path);
     }
 
     /** Makes an empty directory the archive of {@code clusterId}, and refuses any other's. */
@@ -61,23 +73,27 @@ record ArchiveDirectory(Path path) {
                 // A running archiver has deleted it.
             }
         }
-        for (ArchiveSegment segment : ArchiveSegment.listSegments(openFiles())) {
+        ReadOnlyFileSystem files = openReadOnlyFiles();
+        for (ArchiveSegment segment : ArchiveSegment.listSegments(files)) {
             try {
-                ArchiveSegment.Label label = segment.readLabel(path);
+                ArchiveSegment.Label label = segment.readLabel(files);
                 if (label != null) {
                     Path writtenFile = path.resolve(label.segment().getName());
                     requireOwnFile(path.resolve(segment.getName()), clusterId, label.clusterId(), writtenFile);
                 }
-            } catch (NoSuchFileException _) {
-                // As above.
+            } catch (StorageException e) {
+                if (!(e.getCause() instanceof NoSuchFileException)) {
+                    throw e;
+                }
             }
         }
     }
 
     /** Returns whether any log from {@code index} on was read over TLS. An earlier base may precede {@code enable-tls}. */
     boolean hasUsedTls(long index) throws IOException {
+        ReadOnlyFileSystem files = openReadOnlyFiles();
         for (ArchiveSegment segment : listSegmentsFrom(index)) {
-            ArchiveSegment.Label label = segment.readLabel(path);
+            ArchiveSegment.Label label = segment.readLabel(files);
             if (label != null && label.usesTls()) {
                 return true;
             }
@@ -103,6 +119,16 @@ record ArchiveDirectory(Path path) {
     /** Returns the segments that may have the entry at {@code index} or a later one. */
     List<ArchiveSegment> listSegmentsFrom(long index) {
         return ArchiveSegment.selectSegments(ArchiveSegment.listSegments(openFiles()), index);
+    }
+
+    /** Passes the entries of {@link #listSegmentsFrom}, while {@code needsSegment} holds before each segment. */
+    void readLogFrom(long index, BooleanSupplier needsSegment, EntryConsumer consumer) throws IOException {
+        ReadOnlyFileSystem files = openReadOnlyFiles();
+        for (ArchiveSegment segment : ArchiveSegment.selectSegments(ArchiveSegment.listSegments(files), index)) {
+            if (needsSegment.getAsBoolean()) {
+                segment.readEntries(files, entry -> consumer.acceptEntry(segment, entry));
+            }
+        }
     }
 
     /** Deletes what an interrupted download of a base has left, and returns the file for the next. */

@@ -6,6 +6,7 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.DamagedFileException;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.ReadOnlyFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -55,7 +56,7 @@ final class ArchiveLog implements AutoCloseable {
                 try (FileHandle unsynced = files.open(segment.getName())) {
                     unsynced.sync();
                 }
-                segment.readStoredEntries(files, entry -> lastEntry = entry);
+                segment.readEntries(new ReadOnlyFileSystem(files), entry -> lastEntry = entry);
             }
         }
     }

@@ -58,9 +58,7 @@ final class ArchiveReplay {
 
     /** Returns the index of the last entry to restore. {@code syncedIndex} is the archive's end marker. */
     long replayToEnd(OptionalLong syncedIndex) throws IOException {
-        for (ArchiveSegment segment : archive.listSegmentsFrom(point.index())) {
-            segment.readEntries(archive.path(), entry -> acceptEntry(segment, entry));
-        }
+        archive.readLogFrom(point.index(), () -> true, this::acceptEntry);
         long lastKnownIndex = Math.max(syncedIndex.orElse(0), bases.getLast().index());
         if (lastKnownIndex > point.index()) {
             recordGap("up to at least index=" + lastKnownIndex);

@@ -98,16 +98,13 @@ public final class ArchiveRestore {
 
     /** Repeats the first part of the {@link ArchiveReplay}, whose search for erasures has changed the state. */
     private void replayUntil(long lastIndex, BackupSource source) throws IOException {
-        for (ArchiveSegment segment : archive.listSegmentsFrom(source.getPoint().index())) {
-            if (source.getPoint().index() < lastIndex) {
-                segment.readEntries(archive.path(), entry -> {
+        archive.readLogFrom(
+                source.getPoint().index(), () -> source.getPoint().index() < lastIndex, (segment, entry) -> {
                     if (entry.index() <= lastIndex
                             && segment.isNextEntry(entry, source.getPoint().index())) {
                         source.replayEntry(entry, /* isCommitted= */ true);
                     }
                 });
-            }
-        }
         if (source.getPoint().index() != lastIndex) {
             throw new IOException(
                     "the archive's log before index=%d was deleted during the restore".formatted(lastIndex));

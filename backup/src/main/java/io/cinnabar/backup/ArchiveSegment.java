@@ -7,12 +7,11 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.checkpoint.Extent;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.ReadOnlyFileSystem;
 import io.cinnabar.storage.log.EncodedEntries;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -96,9 +95,9 @@ record ArchiveSegment(long number, long firstIndex) {
 
     /** Returns null if the label is torn or damaged, and the segment therefore has no entries. */
     @Nullable
-    Label readLabel(Path directory) throws IOException {
-        try (InputStream input = Files.newInputStream(directory.resolve(getName()))) {
-            ByteReader reader = readRecord(input);
+    Label readLabel(ReadOnlyFileSystem files) throws IOException {
+        try (FileHandle file = files.open(getName())) {
+            ByteReader reader = readRecord(new FileHandleInputStream(file));
             return reader == null || reader.getRemaining() == 0
                     ? null
                     : new Label(
@@ -108,20 +107,13 @@ record ArchiveSegment(long number, long firstIndex) {
         }
     }
 
-    /** Passes the entries of the intact records, so damage shows as a gap. It needs no write access. */
-    void readEntries(Path directory, EntryConsumer consumer) throws IOException {
-        readEntries(Files.newInputStream(directory.resolve(getName())), consumer);
-    }
-
-    /** Is {@link #readEntries} without the page cache, which keeps what a failed sync has not written. */
-    void readStoredEntries(FileSystem files, EntryConsumer consumer) throws IOException {
-        try (FileHandle file = files.open(getName())) {
-            readEntries(new FileHandleInputStream(file), consumer);
-        }
-    }
-
-    private static void readEntries(InputStream source, EntryConsumer consumer) throws IOException {
-        try (InputStream input = new BufferedInputStream(source, BUFFER_BYTES)) {
+    /**
+     * Passes the entries of the records that are readable and intact, so damage shows as a gap. It bypasses the page
+     * cache, which keeps what a failed sync has not written.
+     */
+    void readEntries(ReadOnlyFileSystem files, EntryConsumer consumer) throws IOException {
+        try (FileHandle file = files.open(getName());
+                InputStream input = new BufferedInputStream(new FileHandleInputStream(file), BUFFER_BYTES)) {
             ByteReader label = readRecord(input);
             if (label == null || label.getRemaining() == 0) {
                 return;

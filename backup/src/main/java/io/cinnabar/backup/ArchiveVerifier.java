@@ -126,14 +126,12 @@ final class ArchiveVerifier {
     private void requireContiguousLog(LogPoint start) throws IOException {
         LogEntry last = log.getLastEntry();
         AtomicLong reachedIndex = new AtomicLong(start.index());
-        for (ArchiveSegment segment : directory.listSegmentsFrom(start.index())) {
-            segment.readStoredEntries(directory.openFiles(), entry -> {
-                ArchiveReplay.requireSameHistory(entry, start);
-                if (segment.isNextEntry(entry, reachedIndex.get())) {
-                    reachedIndex.incrementAndGet();
-                }
-            });
-        }
+        directory.readLogFrom(start.index(), () -> true, (segment, entry) -> {
+            ArchiveReplay.requireSameHistory(entry, start);
+            if (segment.isNextEntry(entry, reachedIndex.get())) {
+                reachedIndex.incrementAndGet();
+            }
+        });
         if (last != null && reachedIndex.get() < last.index()) {
             throw new IOException("its log has a gap or is damaged after index=" + reachedIndex);
         }

@@ -45,6 +45,7 @@ public final class Archiver {
     /** The highest index that this or an earlier process has synced. A restore refuses a log that ends before it. */
     private long syncedIndex;
 
+    private boolean hasAppendFailed;
     private volatile long restorableTime;
     private volatile boolean isStopped;
 
@@ -136,15 +137,18 @@ public final class Archiver {
         writeStatus();
     }
 
-    private static boolean tryAppendEntries(List<LogEntry> entries, ArchiveLog log, ArchiveVerifier verifier) {
+    private boolean tryAppendEntries(List<LogEntry> entries, ArchiveLog log, ArchiveVerifier verifier) {
         LogEntry previous = log.getLastEntry();
         try {
             log.appendEntries(entries);
         } catch (StorageException e) {
             LOGGER.warn("cannot append to the archive, which will be repeated: {}", e.getMessage());
+            hasAppendFailed = true;
             return false;
         }
-        if (previous == null || entries.getFirst().index() != previous.index() + 1) {
+        // A failed write may have damaged the earlier records in its block.
+        if (hasAppendFailed || previous == null || entries.getFirst().index() != previous.index() + 1) {
+            hasAppendFailed = false;
             verifier.invalidateResult();
         }
         return true;

@@ -4,7 +4,7 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
 import io.cinnabar.storage.file.DiskFileSystem;
-import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.UnlinkedFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -12,18 +12,18 @@ import java.util.Deque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One base of an archive at a time, as a checkpoint in scratch files, and the entries that are replayed on it. */
+/** One base of an archive at a time, and the entries that are replayed on it. Its files have erased details, and so no names. */
 final class LoadedBase implements AutoCloseable {
     private static final BackupProgress NO_PROGRESS = (_, _) -> {};
 
     private record State(BackupHeader header, ScratchDetails details, BackupSource source) {}
 
-    private final FileSystem files;
+    private final UnlinkedFileSystem files;
     private final Deque<Runnable> closeActions = new ArrayDeque<>();
     private @Nullable State state;
 
     LoadedBase(Path workDirectory) {
-        files = new DiskFileSystem(workDirectory.resolve("state"));
+        files = new UnlinkedFileSystem(new DiskFileSystem(workDirectory));
     }
 
     /** Drops the present state first, also if it fails. */
@@ -66,7 +66,7 @@ final class LoadedBase implements AutoCloseable {
         while (!closeActions.isEmpty()) {
             closeActions.pop().run();
         }
-        files.listFiles().forEach(files::delete);
+        files.close();
     }
 
     private State getState() {

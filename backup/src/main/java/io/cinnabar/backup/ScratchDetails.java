@@ -11,7 +11,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 
-/** Keeps the details of a replay in an unlinked file, with no index. Confined to one thread. */
+/** Keeps the details of a replay in a scratch file, with no index. Confined to one thread. */
 final class ScratchDetails implements RecordStore, AutoCloseable {
     private static final String FILE_NAME = "replayed-details";
     private static final int BUFFER_BYTES = 1 << 20;
@@ -28,7 +28,6 @@ final class ScratchDetails implements RecordStore, AutoCloseable {
 
     ScratchDetails(FileSystem files) {
         file = files.create(FILE_NAME);
-        files.delete(FILE_NAME);
     }
 
     /** Drops all later details. No command reads any. */

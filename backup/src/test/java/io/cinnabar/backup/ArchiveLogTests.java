@@ -10,6 +10,7 @@ import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.MemoryFileSystem;
+import io.cinnabar.storage.file.ReadOnlyFileSystem;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.log.LogSettings;
@@ -67,6 +68,20 @@ class ArchiveLogTests {
     }
 
     @Test
+    void restartContinuesBeforeAnUnreadableSegment() throws IOException {
+        try (ArchiveLog log = openLog()) {
+            appendEntry(log, 1);
+            log.endSegment();
+            appendEntry(log, 2);
+        }
+        files.setUnreadableFiles(files.listFiles().getLast()::equals);
+
+        try (ArchiveLog log = openLog()) {
+            assertThat(log.getLastEntry()).extracting(LogEntry::index).isEqualTo(1L);
+        }
+    }
+
+    @Test
     void replicasPageHasTwoEntriesOfTheLargestSize() {
         Log.format(files);
         try (Log log = Log.open(files, LogSettings.DEFAULT, LogPoint.ORIGIN).log()) {
@@ -93,8 +108,9 @@ class ArchiveLogTests {
         MemoryFileSystem synced = files.copySyncedData();
         AtomicLong index = new AtomicLong(1);
         for (ArchiveSegment segment : ArchiveSegment.listSegments(synced)) {
-            segment.readStoredEntries(
-                    synced, entry -> index.addAndGet(segment.isNextEntry(entry, index.get()) ? 1 : 0));
+            segment.readEntries(
+                    new ReadOnlyFileSystem(synced),
+                    entry -> index.addAndGet(segment.isNextEntry(entry, index.get()) ? 1 : 0));
         }
         return index.get();
     }

@@ -176,6 +176,16 @@ class ArchiveRestoreTests {
     }
 
     @Test
+    void loadedBaseHasNoFilesThatAKillCouldLeave() throws IOException {
+        Path workDirectory = Files.createDirectory(directory.resolve("work"));
+        try (LoadedBase loaded = new LoadedBase(workDirectory)) {
+            loaded.loadBase(archive.writeBase());
+
+            assertThat(workDirectory).isEmptyDirectory();
+        }
+    }
+
+    @Test
     void heapNeedsNoDetails() throws Exception {
         for (int number = 0; number < 1200; number++) {
             buyBooking(new BookingId(8, number), 1 + number % 4, "x".repeat(128_000));

@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import io.cinnabar.backup.Archiver;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.ClientSettings;
+import io.cinnabar.engine.EngineSettings;
+import io.cinnabar.inventory.InventoryStateMachine;
 import io.cinnabar.localcluster.Directories;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
@@ -14,6 +16,11 @@ import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Stop;
+import io.cinnabar.recovery.RouteChoice;
+import io.cinnabar.replica.ReplicaSettings;
+import io.cinnabar.replica.storage.ReplicaStorage;
+import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.metadata.DataDirectory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -196,6 +203,23 @@ class ArchiveTests {
                 InProcessCluster.restore(directory.resolve("latest"), "--archive", archive.toString())) {
             assertThat(cluster.run("departures --json --timeout 60s").getText("/status"))
                     .isEqualTo("RETIRED");
+        }
+    }
+
+    @Test
+    void aRestoredDirectoryThatLosesItsCheckpointIsDamaged() throws IOException {
+        restore("incomplete", archive).assertExitCode(0);
+        Path replicaDirectory = directory.resolve("incomplete/replica-1");
+        for (Path file : listFiles(replicaDirectory.resolve("data"), "checkpoint.*")) {
+            Files.delete(file);
+        }
+        DiskFileSystem files = new DiskFileSystem(replicaDirectory.resolve("data"));
+        ReplicaSettings settings =
+                ReplicaSettings.create(EngineSettings.DEFAULT.scheduler(), 1, RouteChoice.AUTO, 1 << 20, 1 << 30);
+
+        try (ReplicaStorage storage = ReplicaStorage.open(
+                files, DataDirectory.readIdentity(files), settings, InventoryStateMachine::create, Runnable::run)) {
+            assertThat(storage.isCheckpointLost(0)).isTrue();
         }
     }
 

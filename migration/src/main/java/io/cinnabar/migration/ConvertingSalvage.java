@@ -6,8 +6,8 @@ import io.cinnabar.backup.StoppedDirectories;
 import io.cinnabar.replica.storage.UnconvertedData;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.UnlinkedFileSystem;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +22,7 @@ public final class ConvertingSalvage {
     }
 
     /**
-     * Converts the state of release 0.1, if needed, in a private temporary directory beside {@code backupFile}.
+     * Converts the state of release 0.1, if needed, in unlinked files beside {@code backupFile}.
      *
      * @param nowMillis see {@link ClusterMigration}
      */
@@ -36,14 +36,10 @@ public final class ConvertingSalvage {
             }
             Path parentDirectory =
                     Objects.requireNonNull(backupFile.toAbsolutePath().getParent());
-            Path temporaryDirectory = Files.createTempDirectory(parentDirectory, "cinnabar-conversion-");
-            FileSystem temporaryFiles = new DiskFileSystem(temporaryDirectory);
-            try (Salvage salvage =
-                    new Salvage(contents, addConvertedCheckpoint(directories, contents, nowMillis, temporaryFiles))) {
+            try (UnlinkedFileSystem temporaryFiles = new UnlinkedFileSystem(new DiskFileSystem(parentDirectory));
+                    Salvage salvage = new Salvage(
+                            contents, addConvertedCheckpoint(directories, contents, nowMillis, temporaryFiles))) {
                 return writer.writeBackup(salvage);
-            } finally {
-                temporaryFiles.listFiles().forEach(temporaryFiles::delete);
-                Files.delete(temporaryDirectory);
             }
         }
     }

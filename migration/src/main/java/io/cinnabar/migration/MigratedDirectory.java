@@ -6,14 +6,11 @@ import io.cinnabar.replica.storage.StoredRaftMetadata;
 import io.cinnabar.replica.storage.UnconvertedData;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.FileSystem;
-import io.cinnabar.storage.file.StorageException;
-import io.cinnabar.storage.log.Log;
-import io.cinnabar.storage.log.LogSettings;
+import io.cinnabar.storage.log.LogReset;
 import io.cinnabar.storage.log.ScannedLog;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * One locked directory of a {@link ClusterMigration}, as that found it. Its methods block.
@@ -60,15 +57,7 @@ record MigratedDirectory(
     }
 
     void resetLog(LogPoint point) {
-        AtomicBoolean isSynced = new AtomicBoolean();
-        try (Log opened = Log.open(files, LogSettings.DEFAULT, point).log()) {
-            opened.reset(1, point.index(), point.term());
-            opened.start(Runnable::run, Runnable::run, _ -> isSynced.set(true));
-        }
-        if (!isSynced.get()) {
-            throw new StorageException(
-                    "directory=%s has no space for a new log file".formatted(files.getDirectoryPath()));
-        }
+        LogReset.resetLog(files, point);
     }
 
     void finishConversion() {

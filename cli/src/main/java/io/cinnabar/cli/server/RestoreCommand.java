@@ -11,6 +11,7 @@ import io.cinnabar.server.config.ClusterLock;
 import io.cinnabar.server.config.ClusterSuccession;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.log.LogReset;
 import io.cinnabar.transport.security.PrivateFiles;
 import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
@@ -98,6 +99,10 @@ public final class RestoreCommand extends FormatCommand {
                     spec.commandLine(),
                     "--keep-credentials and --old-disks-erased need each other, and exclude --no-tls");
         }
+        if (Files.isDirectory(directory)) {
+            // Deletes what a killed restore from an archive has left.
+            new ScratchDirectory(directory).close();
+        }
         return archive == null ? restoreBackup(Objects.requireNonNull(backupFile)) : restoreArchive(archive);
     }
 
@@ -172,6 +177,7 @@ public final class RestoreCommand extends FormatCommand {
         }
         try (ByteProgressBar progress = new ByteProgressBar("Replica " + replicaId)) {
             BackupHeader header = ConvertingBackupReader.restore(Objects.requireNonNull(file), dataDirectory, progress);
+            LogReset.resetLog(dataDirectory, header.point());
             ChangeFeed.format(dataDirectory, header.point());
         }
         // No replica can start before this, and a restore that fails earlier leaves the former directory usable.

@@ -17,6 +17,10 @@ class ScratchDirectoryTests {
     void deletesOnlyTheDirectoriesOfEndedProcesses() throws IOException {
         // No process id of Linux is this high.
         Files.createDirectories(parent.resolve("cinnabar-scratch-999999999-1/replica-1"));
+        // In a container, each process may have the same id.
+        Files.createFile(Files.createDirectory(parent.resolve("cinnabar-scratch-%d-1"
+                        .formatted(ProcessHandle.current().pid())))
+                .resolve("scratch.lock"));
         Path other = Files.createDirectory(parent.resolve("cinnabar-999999999"));
 
         try (ScratchDirectory first = new ScratchDirectory(parent);

@@ -126,10 +126,16 @@ final class PurgeScheduler {
         } else if (!storage.log().hasExpiredFiles() && !storage.checkpoints().hasExpiredFiles()) {
             long purgeTime = running.getLogTime();
             purge = null;
-            LOGGER.info("purged the details that were erased before logTime={}", purgeTime);
             observer.onFilesPurged();
-            updateCompletedPurgeTime(() -> storeMarker(purgeTime));
+            updateCompletedPurgeTime(() -> completePurge(purgeTime));
         }
+    }
+
+    private long completePurge(long purgeTime) {
+        environment.fileSystem().closeUnusedFiles();
+        storeMarker(purgeTime);
+        LOGGER.info("purged the details that were erased before logTime={}", purgeTime);
+        return purgeTime;
     }
 
     private void updateCompletedPurgeTime(LongSupplier blockingTask) {

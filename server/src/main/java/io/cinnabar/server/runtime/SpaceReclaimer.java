@@ -1,6 +1,7 @@
 package io.cinnabar.server.runtime;
 
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -18,6 +19,10 @@ public final class SpaceReclaimer {
     private static final long STEP_BYTES = 1 << 20;
     private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int MAX_SPEEDUP = 8;
+
+    /** Outlasts a rejoin. A peer that is cut off from the leader can ask for a pause without end. */
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private static final int MAX_QUEUED_FILE_COUNT = 64;
 
     /** Its thread ends when idle, so it needs no shutdown. The end of the process frees whatever remains. */
@@ -31,15 +36,16 @@ public final class SpaceReclaimer {
 
     private volatile BooleanSupplier isPaused = () -> false;
 
-    /** Suspends the work while {@code condition} holds. The bounded queue limits the space that this withholds. */
+    /** Suspends the work while {@code condition} holds, for a minute after each file's deletion at most. */
     public void pauseWhile(BooleanSupplier condition) {
         isPaused = condition;
     }
 
     /** Takes ownership of the only handle of an unlinked file, unless too many are waiting. */
     public boolean tryReclaim(FileChannel file) {
+        long pauseEndNanos = System.nanoTime() + MAX_PAUSE_NANOS;
         try {
-            executor.execute(() -> truncateGradually(file));
+            executor.execute(() -> truncateGradually(file, pauseEndNanos));
             return true;
         } catch (RejectedExecutionException e) {
             return false;
@@ -51,14 +57,16 @@ public final class SpaceReclaimer {
         return STEP_BYTES * Math.min(1 + executor.getQueue().size(), MAX_SPEEDUP);
     }
 
-    private void truncateGradually(FileChannel file) {
+    private void truncateGradually(FileChannel file, long pauseEndNanos) {
         try (file) {
             for (long size = file.size() - getStepBytes(); size > 0; size -= getStepBytes()) {
                 file.truncate(size);
                 do {
                     LockSupport.parkNanos(STEP_INTERVAL_NANOS);
-                } while (isPaused.getAsBoolean());
+                } while (isPaused.getAsBoolean() && file.isOpen() && System.nanoTime() - pauseEndNanos < 0);
             }
+        } catch (ClosedChannelException _) {
+            // A purge has freed the rest.
         } catch (IOException e) {
             LoggerFactory.getLogger(SpaceReclaimer.class).warn("cannot truncate a deleted file: {}", e.toString());
         }

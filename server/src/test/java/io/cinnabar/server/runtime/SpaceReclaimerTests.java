@@ -9,6 +9,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +31,21 @@ class SpaceReclaimerTests {
             Thread.sleep(5);
         }
         assertThat(Files.size(path)).isEqualTo(1 << 20);
+    }
+
+    @Test
+    void purgeClosesTheFilesOfAPausedReclaimer() throws IOException {
+        Files.write(directory.resolve("data"), CONTENT);
+        SpaceReclaimer reclaimer = new SpaceReclaimer();
+        reclaimer.pauseWhile(() -> true);
+        List<FileChannel> files = new ArrayList<>();
+        DiskFileSystem fileSystem =
+                new DiskFileSystem(directory, file -> files.add(file) && reclaimer.tryReclaim(file));
+        fileSystem.deleteUnused("data");
+
+        fileSystem.closeUnusedFiles();
+
+        assertThat(files).noneMatch(FileChannel::isOpen);
     }
 
     @Test

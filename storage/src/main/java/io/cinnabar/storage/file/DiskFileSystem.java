@@ -44,6 +44,9 @@ public final class DiskFileSystem implements FileSystem {
     private final Path directory;
     private final Predicate<FileChannel> reclaimer;
 
+    /** Those that the reclaimer has taken. Guarded by this. */
+    private final List<FileChannel> unusedFiles = new ArrayList<>();
+
     /** Durably creates {@code directory} and its parents if they are absent. */
     public DiskFileSystem(Path directory) {
         this(directory, _ -> false);
@@ -143,8 +146,21 @@ public final class DiskFileSystem implements FileSystem {
             if (!DiskFileHandle.tryLock(file, false) || !reclaimer.test(file)) {
                 file.close();
             }
+            unusedFiles.add(file);
+            unusedFiles.removeIf(unused -> !unused.isOpen());
         } catch (IOException e) {
             throw createFailure("delete", directory.resolve(name), e);
+        }
+    }
+
+    @Override
+    public synchronized void closeUnusedFiles() {
+        try {
+            while (!unusedFiles.isEmpty()) {
+                unusedFiles.removeLast().close();
+            }
+        } catch (IOException e) {
+            throw createFailure("close", directory.resolve(UNUSED_NAME), e);
         }
     }
 

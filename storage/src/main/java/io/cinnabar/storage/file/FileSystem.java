@@ -3,6 +3,7 @@ package io.cinnabar.storage.file;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -57,6 +58,9 @@ public interface FileSystem {
         delete(name);
     }
 
+    /** Frees at once what {@link #deleteUnused} is still freeing, so that no descriptor of those files remains. */
+    default void closeUnusedFiles() {}
+
     void syncDirectory();
 
     long getFreeBytes();
@@ -84,6 +88,11 @@ public interface FileSystem {
      */
     default MemorySegment mapRuntimeMemory(String name, int byteCount) {
         return Arena.ofAuto().allocate(byteCount, Long.BYTES);
+    }
+
+    /** Identifies the machine of a running replica, if it has an identity. */
+    default Optional<String> getMachineId() {
+        return Optional.empty();
     }
 
     /** Returns the content of a small file. */

@@ -157,6 +157,16 @@ public final class GuardedFileSystem implements FileSystem {
     }
 
     @Override
+    public void closeUnusedFiles() {
+        disk.closeUnusedFiles();
+    }
+
+    @Override
+    public Optional<String> getMachineId() {
+        return MachineId.readChecksum();
+    }
+
+    @Override
     public void syncDirectory() {
         requireSameDirectory();
         disk.syncDirectory();

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -63,6 +64,7 @@ public final class MemoryFileSystem implements FileSystem {
     private boolean isReadFailureRepeated;
     private boolean isLocked;
     private boolean hasLostSyncedData;
+    private Optional<String> machineId = Optional.empty();
 
     public MemoryFileSystem(long seed) {
         this("memory", seed);
@@ -255,6 +257,16 @@ public final class MemoryFileSystem implements FileSystem {
             usedBytes += original != null && files.containsValue(original) ? 0 : file.getSize();
         }
         return usedBytes;
+    }
+
+    /** Attaches the disk to the machine with {@code id}. */
+    public synchronized void setMachineId(Optional<String> id) {
+        machineId = id;
+    }
+
+    @Override
+    public synchronized Optional<String> getMachineId() {
+        return machineId;
     }
 
     @Override

@@ -44,6 +44,15 @@ public final class ReadOnlyFileSystem extends UnmodifiableFileSystem implements 
             throw new StorageException(
                     "directory=%s is locked by another process; stop its replica".formatted(directory));
         }
+        return openDirectory(directory, lock);
+    }
+
+    /** Is {@link #openLocked} for files to which another process may append. */
+    public static ReadOnlyFileSystem openUnlocked(Path directory) {
+        return openDirectory(directory, () -> {});
+    }
+
+    private static ReadOnlyFileSystem openDirectory(Path directory, DirectoryLock lock) {
         return new ReadOnlyFileSystem(
                 new DiskFileSystem(directory),
                 name -> new DiskFileHandle(directory.resolve(name), DiskFileHandle.Mode.READ_ONLY),

@@ -13,6 +13,7 @@ final class GuardedMetadata {
     private final MetadataFile file;
     private final SyncRecord syncRecord;
     private final Generation opened;
+    private final MachineMarker machine;
     private boolean isLogProvenComplete;
     private @Nullable String rollback;
     private boolean hasRestoredFiles;
@@ -22,6 +23,7 @@ final class GuardedMetadata {
         file = new MetadataFile(fileSystem);
         opened = file.read();
         syncRecord = new SyncRecord(fileSystem, identity);
+        machine = new MachineMarker(fileSystem);
         hasRestoredFiles = opened.condition() == Condition.COPY;
         isLogProvenComplete = isFinal() && opened.metadata().syncedEntry().index() == 0;
         if (opened.condition() != Condition.DAMAGED
@@ -76,6 +78,10 @@ final class GuardedMetadata {
         if (opened.condition() == Condition.COPY) {
             return "directory=%s was copied or restored".formatted(fileSystem.getDirectoryPath());
         }
+        if (machine.isFromOtherMachine()) {
+            return "directory=%s last ran on another machine, by /etc/machine-id"
+                    .formatted(fileSystem.getDirectoryPath());
+        }
         return opened.condition() == Condition.CHANGED && !isLogProvenComplete
                 ? "file=%s was overwritten, or its owner, mode or link count changed, and neither a clean stop nor a record in the runtime directory proves that the log is complete"
                         .formatted(getPath())
@@ -89,6 +95,7 @@ final class GuardedMetadata {
             fileSystem.syncDirectory();
             hasRestoredFiles = false;
         }
+        machine.recordMachine();
     }
 
     SyncRecord getSyncRecord() {

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -46,6 +47,22 @@ class DataDirectoryTests {
                 .isNull();
         assertThatThrownBy(() -> DataDirectory.format(fileSystem, IDENTITY))
                 .hasMessageContaining("cannot be formatted");
+    }
+
+    @Test
+    void blockImageOnAnotherMachineIsACopyUntilTheNextMetadataIsDurable() {
+        DataDirectory.format(fileSystem, IDENTITY);
+        for (String machineId : List.of("a", "b")) {
+            fileSystem.setMachineId(Optional.of(machineId));
+            Condition expected = machineId.equals("a") ? Condition.INTACT : Condition.COPY;
+            assertThat(readCondition(fileSystem)).isEqualTo(expected);
+            try (DataDirectory directory = DataDirectory.open(fileSystem, IDENTITY)) {
+                assertThat(directory.getCondition()).isEqualTo(expected);
+                directory.writeMetadata(new byte[] {1});
+            }
+            fileSystem.losePower();
+            assertThat(readCondition(fileSystem)).isEqualTo(Condition.INTACT);
+        }
     }
 
     @Test
