@@ -1,8 +1,8 @@
 package io.cinnabar.api.http;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 
 /** Ends a request with a problem. It is an expected outcome, so it has no stack trace. */
 public final class ProblemException extends RuntimeException {
@@ -47,15 +47,12 @@ public final class ProblemException extends RuntimeException {
 
     /** Returns whether the replica is unavailable, and has not looked for the result of an earlier attempt. */
     boolean precedesLookup() {
-        return Stream.of(
-                        ProblemType.RECOVERING,
-                        ProblemType.NO_LEADER,
-                        ProblemType.OVERLOADED,
-                        ProblemType.RATE_LIMITED,
-                        ProblemType.DRAINING,
-                        ProblemType.DISK_FULL,
-                        ProblemType.DEADLINE_EXCEEDED)
-                .anyMatch(type -> hasType(this, type));
+        boolean isUnavailable = problem.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
+                || hasType(this, ProblemType.RATE_LIMITED)
+                || hasType(this, ProblemType.READ_ONLY);
+        return isUnavailable
+                && !hasType(this, ProblemType.MEMORY_FULL)
+                && !hasType(this, ProblemType.RESULT_STORE_FULL);
     }
 
     Response toResponse(String path) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.api.endpoint.OpenApiDocument;
 import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.inventory.Rejection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,20 @@ class ProblemTests {
         }
         assertThat(expected).hasSize(ProblemType.values().length + Rejection.Cause.values().length);
         assertThat(OpenApiDocument.listProblemTypes()).containsExactlyInAnyOrderEntriesOf(expected);
+    }
+
+    @Test
+    void everyRefusalOfAnUnavailableReplicaPrecedesTheLookupOfTheKey() {
+        for (SalesState sales : EnumSet.complementOf(EnumSet.of(SalesState.RUNNING, SalesState.MEMORY_FULL))) {
+            assertThat(new ProblemException(ProblemType.from(sales)).precedesLookup())
+                    .as(sales.name())
+                    .isTrue();
+        }
+        assertThat(new ProblemException(ProblemType.READ_ONLY).precedesLookup()).isTrue();
+        assertThat(new ProblemException(ProblemType.MEMORY_FULL).precedesLookup())
+                .isFalse();
+        assertThat(new ProblemException(ProblemType.RESULT_STORE_FULL).precedesLookup())
+                .isFalse();
     }
 
     @Test
