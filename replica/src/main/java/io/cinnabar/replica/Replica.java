@@ -256,6 +256,11 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         return maintenance.getMemoryMonitor().getPressure(array, offset);
     }
 
+    @Override
+    public MemoryPressure getRetailerPressure(String callerName) {
+        return maintenance.getMemoryMonitor().getRetailerPressure(callerName);
+    }
+
     /** Returns the pressure on all partitions. */
     public MemoryPressure getMemoryPressure() {
         return maintenance.getMemoryMonitor().getPressure();
