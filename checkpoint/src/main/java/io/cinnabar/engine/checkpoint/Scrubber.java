@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rereads the stored checkpoint at a low rate, so that damage is found while peers or memory still have the state. It
  * checks the digest, all checksums, each chain against its hash, and that a run covers each id that an image refers to.
- * Confined to the core thread.
+ * An id that the previous pass did not find in its run is read again if an image refers to it. Confined to the core thread.
  */
 public final class Scrubber {
     private final CheckpointStore store;
@@ -29,6 +29,7 @@ public final class Scrubber {
     private final TokenBucket bucket = new TokenBucket();
 
     private @Nullable Pass pass;
+    private StoredIdWindow storedIds = new StoredIdWindow(0);
     private boolean isWaiting;
     private long waitStartNanos;
     private boolean isStepRunning;
@@ -73,7 +74,7 @@ public final class Scrubber {
                 return;
             }
             isWaiting = false;
-            pass = new Pass(stateMachineFactory.get());
+            pass = new Pass(stateMachineFactory.get(), storedIds);
         }
         bucket.refill(nowNanos, settings.scrubBytesPerSecond());
         if (!isStepRunning && bucket.hasCredit()) {
@@ -111,6 +112,7 @@ public final class Scrubber {
         bucket.charge(chargedBytes);
         if (currentPass.isFinished) {
             pass = null;
+            storedIds = currentPass.storedIds;
             completedPassCount++;
         }
     }
@@ -119,6 +121,8 @@ public final class Scrubber {
     private static final class Pass {
         private final StateMachine stateMachine;
         private final ByteWriter buffer = new ByteWriter();
+        private final StoredIdWindow previousIds;
+        private final StoredIdWindow storedIds;
         private int nextPartitionNumber;
         private long lastVerifiedId;
 
@@ -128,8 +132,10 @@ public final class Scrubber {
         private boolean isCheckingDetails;
         private boolean isFinished;
 
-        Pass(StateMachine stateMachine) {
+        Pass(StateMachine stateMachine, StoredIdWindow previousIds) {
             this.stateMachine = stateMachine;
+            this.previousIds = previousIds;
+            storedIds = previousIds.createSuccessor();
         }
 
         /** Verifies one image or run, and returns its bytes. */
@@ -150,7 +156,7 @@ public final class Scrubber {
             for (DetailsRun run : checkpoint.getDetailsRuns()) {
                 if (run.getLastId() > lastVerifiedId && run.getFirstId() <= endId) {
                     lastVerifiedId = run.getLastId();
-                    run.verify(buffer);
+                    run.verify(buffer, storedIds::addId);
                     return run.getContentBytes();
                 }
             }
@@ -164,10 +170,15 @@ public final class Scrubber {
                 CheckpointLoader.loadPartition(image, scratch, buffer);
                 isCheckingDetails = true;
                 RunRanges ranges = new RunRanges(runs);
-                scratch.forEachSegment(segment -> stateMachine.listDetails(segment, (id, _) -> {
-                    if (ranges.findRunIndex(id) < 0) {
+                scratch.forEachSegment(segment -> stateMachine.listDetails(segment, (id, length) -> {
+                    int runIndex = ranges.findRunIndex(id);
+                    if (runIndex < 0) {
                         throw new DamagedFileException(
                                 CheckpointStore.MANIFEST_NAME, 0, "no run has the details with id=%d".formatted(id));
+                    }
+                    DetailsRun run = runs.get(runIndex);
+                    if (previousIds.wasAbsent(id) && !run.getFile().isDamaged()) {
+                        run.readDetails(id, new byte[length], 0, length, buffer);
                     }
                 }));
             }

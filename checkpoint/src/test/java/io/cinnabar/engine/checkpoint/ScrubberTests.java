@@ -8,6 +8,7 @@ import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.CheckpointWriter;
+import io.cinnabar.storage.checkpoint.DetailsRecords;
 import io.cinnabar.storage.checkpoint.DetailsRun;
 import io.cinnabar.storage.checkpoint.Extent;
 import io.cinnabar.storage.checkpoint.FileAppender;
@@ -16,6 +17,7 @@ import io.cinnabar.storage.file.MemoryFileSystem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 final class ScrubberTests {
@@ -77,7 +79,8 @@ final class ScrubberTests {
             try (Checkpoint base = replica.store.acquire()) {
                 assertThat(base.getDetailsRuns()).hasSizeGreaterThan(2);
                 for (int runIndex = 0; runIndex < base.getDetailsRuns().size(); runIndex++) {
-                    String name = storeWrongRun(replica.store, base, runIndex);
+                    String name = storeChangedRun(
+                            replica.store, base, runIndex, records -> records.getArray()[records.getLength() - 1]++);
                     assertThat(runPass(replica)).containsExactly(true);
                     assertThat(damages).singleElement().asString().contains(name);
                     try (Checkpoint reusable = replica.store.acquireReusable()) {
@@ -87,6 +90,40 @@ final class ScrubberTests {
                 }
             }
         }
+    }
+
+    @Test
+    void detailsThatAreAbsentFromTheMiddleOfTheirRunAreReportedByTheSecondPass() {
+        try (SimulatedReplica replica = SimulatedReplica.start(new MemoryFileSystem(1), new History(1), 1)) {
+            replica.storeCheckpointAt(100);
+            try (Checkpoint base = replica.store.acquire()) {
+                storeChangedRun(
+                        replica.store, base, base.getDetailsRuns().size() - 2, ScrubberTests::removeInnerRecords);
+            }
+            Scrubber scrubber = new Scrubber(
+                    replica.store,
+                    CheckpointSettings.TINY,
+                    SlotMachine::new,
+                    Runnable::run,
+                    Runnable::run,
+                    (damage, _) -> damages.add(damage));
+
+            for (int stepCount = 0; scrubber.getCompletedPassCount() < 2; stepCount++) {
+                scrubber.tick(TimeUnit.SECONDS.toNanos(stepCount));
+            }
+
+            assertThat(damages).singleElement().asString().contains("the run lacks the details");
+        }
+    }
+
+    private static void removeInnerRecords(ByteWriter records) {
+        byte[] array = records.toByteArray();
+        int lastOffset = 0;
+        while (lastOffset + DetailsRecords.getRecordBytes(array, lastOffset) < array.length) {
+            lastOffset += DetailsRecords.getRecordBytes(array, lastOffset);
+        }
+        records.truncate(DetailsRecords.getRecordBytes(array, 0));
+        records.writeBytes(array, lastOffset, array.length - lastOffset);
     }
 
     @Test
@@ -111,12 +148,13 @@ final class ScrubberTests {
         }
     }
 
-    /** Stores {@code base} with a changed last byte of details in one run, and returns the name of that run's file. */
-    private static String storeWrongRun(CheckpointStore store, Checkpoint base, int runIndex) {
+    /** Stores {@code base} with changed records in one run, and returns the name of that run's file. */
+    private static String storeChangedRun(
+            CheckpointStore store, Checkpoint base, int runIndex, Consumer<ByteWriter> change) {
         List<DetailsRun> runs = new ArrayList<>(base.getDetailsRuns());
         ByteWriter records = new ByteWriter();
         runs.get(runIndex).readNeededRecords(records, _ -> true);
-        records.getArray()[records.getLength() - 1]++;
+        change.accept(records);
         try (FileAppender appender = store.createDetailsAppender(/* isUrgent= */ true, 0);
                 CheckpointWriter writer = store.createWriter(base, base.getPoint(), FormatVersion.CURRENT)) {
             runs.set(runIndex, DetailsRun.write(appender, records));

@@ -8,6 +8,7 @@ import io.cinnabar.storage.file.StorageException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -189,14 +190,23 @@ public final class DetailsRun {
      * that of the extent also covers bytes that changed in memory before they were written.
      */
     public void verify(ByteWriter scratch) {
+        verify(scratch, _ -> {});
+    }
+
+    /** Is {@link #verify(ByteWriter)}, and passes the id of each record to {@code idConsumer}. */
+    public void verify(ByteWriter scratch, LongConsumer idConsumer) {
         if (isInLogFile()) {
-            readNeededRecords(scratch, _ -> true);
+            readNeededRecords(scratch, id -> {
+                idConsumer.accept(id);
+                return true;
+            });
             return;
         }
         extent.read(scratch);
         byte[] array = scratch.getArray();
         for (int offset = 0; offset < recordBytes; offset += DetailsRecords.getRecordBytes(array, offset)) {
             requireIntact(array, requireComplete(array, offset, recordBytes));
+            idConsumer.accept(DetailsRecords.getId(array, offset));
         }
     }
 
