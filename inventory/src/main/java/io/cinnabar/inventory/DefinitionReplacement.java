@@ -57,6 +57,12 @@ final class DefinitionReplacement {
     /** The packed new seats of the lines that the command reseats, by share and line number. */
     private final Map<Integer, Map<Integer, char[]>> assignedSeats = new HashMap<>();
 
+    /** The old packed seats that are known to be kept, which a seat's further bookings need not check again. */
+    private final BitSet keptPlainSeats = new BitSet();
+
+    /** Is {@link #keptPlainSeats} for the lines that depend on their compartment. */
+    private final BitSet keptCompartmentSeats = new BitSet();
+
     DefinitionReplacement(Workspace workspace, DepartureDefinition oldDefinition, DepartureDefinition newDefinition) {
         this.oldDefinition = oldDefinition;
         this.newDefinition = newDefinition;
@@ -271,6 +277,11 @@ final class DefinitionReplacement {
         Arrays.fill(newSeats, DROPPED);
         for (int coachIndex = 0; coachIndex < oldDefinition.coaches().size(); coachIndex++) {
             Coach coach = oldDefinition.coaches().get(coachIndex);
+            if (coachIndex < newDefinition.coaches().size()
+                    && coach.equals(newDefinition.coaches().get(coachIndex))) {
+                keepCoach(coachIndex, coach.seatLabels().size());
+                continue;
+            }
             for (int seatIndex = 0; seatIndex < coach.seatLabels().size(); seatIndex++) {
                 Seat seat =
                         newDefinition.findSeat(coach.label(), coach.seatLabels().get(seatIndex));
@@ -278,6 +289,15 @@ final class DefinitionReplacement {
                     newSeats[Line.packSeat(coachIndex, seatIndex)] = Line.packSeat(seat.coachIndex(), seat.seatIndex());
                 }
             }
+        }
+    }
+
+    private void keepCoach(int coachIndex, int seatCount) {
+        for (int seatIndex = 0; seatIndex < seatCount; seatIndex++) {
+            char seat = Line.packSeat(coachIndex, seatIndex);
+            newSeats[seat] = seat;
+            keptPlainSeats.set(seat);
+            keptCompartmentSeats.set(seat);
         }
     }
 
@@ -315,10 +335,16 @@ final class DefinitionReplacement {
         if (newSeats[seat] == DROPPED) {
             return true;
         }
-        Coach oldCoach = oldDefinition.coaches().get(Line.getCoachIndex(seat));
-        Coach newCoach = newDefinition.coaches().get(Line.getCoachIndex((char) newSeats[seat]));
-        return !oldCoach.isSeatKept(
-                oldCoach.seatLabels().get(Line.getSeatIndex(seat)), newCoach, line.dependsOnCompartment());
+        BitSet keptSeats = line.dependsOnCompartment() ? keptCompartmentSeats : keptPlainSeats;
+        if (!keptSeats.get(seat)) {
+            Coach oldCoach = oldDefinition.coaches().get(Line.getCoachIndex(seat));
+            Coach newCoach = newDefinition.coaches().get(Line.getCoachIndex((char) newSeats[seat]));
+            keptSeats.set(
+                    seat,
+                    oldCoach.isSeatKept(
+                            oldCoach.seatLabels().get(Line.getSeatIndex(seat)), newCoach, line.dependsOnCompartment()));
+        }
+        return !keptSeats.get(seat);
     }
 
     private List<Line> readLines(int share) {
