@@ -1,15 +1,12 @@
-# Five seeds without progress, not fixed
+# Five seeds without progress
 
-Seeds 8,000,001 to 8,060,000 on 7219b7986 had five failures, all of progress. `SimulationTests` has the first two as expected failures; a change that
-shifts their course makes them pass without a fix, so script them before that.
+Seeds 8,000,001 to 8,060,000 of release 0.3.0 had five failures, all of progress. Any change to the code shifts a seed's course, so each has a scripted test instead.
 
-**8018233.** Replicas 1 and 5 run on restored copies, replica 4 has skipped, all disks had read errors, and the leader gave up a file of events that it could not read.
-Replicas 1 and 3 then transfer a state, and `TransferGuard` waits for events that no peer supplies. Neither votes, so nothing commits for 60 s. One replica alternates between
-plans to replay and to transfer. It resembles the wait beside replicas that are down, but here all five are connected. Which replica still has the events was not examined.
+| Seed | Symptom | Cause, fix and test |
+|---|---|---|
+| 8018233 | Two transfers waited for events, with all five replicas connected | [The wait for events](known-transfer-waits-for-events.md) |
+| 8016162, 8027592 | Readers never served | [Voters starved them](core-cut-off-voter-starves-reader.md) |
+| 8044599 | A replica answered no request | [A gateway lost its payloads](core-site-gateway-drops-commands.md) |
+| 8056550 | An entry did not commit | [A leader could not establish log time](core-unsynchronized-leader-keeps-leadership.md) |
 
-**8016162.** A reader restarts on an old disk, at the end of the faults. For 60 s its log skips about once a second, each skip is followed by a new plan, and it never
-serves. The voters are unaffected. The cause was not examined; the further skip of 622580424 is one suspect.
-
-**8027592.** Eight readers and a follower keep skipping. Most of those readers warn that the log grows faster than they receive, so slow links are the suspect.
-
-**8044599.** Replicas replay a few entries again and again, three of five do not vote, and replica 1 answers no request. **8056550.** An entry does not commit. Neither was examined.
+The first guesses were wrong. The trace names no replica, so the voters' skips were taken for the readers', and slow links and the further skip of 622580424 were suspected.

@@ -5,5 +5,5 @@
 - **Cause.** A leader that restarts with a bare majority has no skip point, so the receiver votes only once its transfer is stored. That [waits for the events](events-on-one-disk.md), which
   only the stopped replica had.
 - **Fix.** After 5 s without a page, the status and the log name the wait and its remedy.
-- **What remains.** The wait itself. It ends when the stopped replica starts, also on an empty disk, which loses the damaged events.
-- **Tests.** `FeedScenarioTests`: `aTransferWarnsWhileOnlyAnUnreachableReplicaHasItsEvents`, and one that is expected to fail.
+- **Later.** [The wait now has a limit](known-transfer-waits-for-events.md) if sales need the replica.
+- **Tests.** `FeedScenarioTests`: `aTransferWarnsWhileOnlyAnUnreachableReplicaHasItsEvents`.

@@ -13,6 +13,7 @@ import io.cinnabar.replica.ReplicaRegistry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.file.FileSystem;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * skipped, and answers reads. It has no threads, clocks or sockets of its own, and is confined to the core thread.
  */
 public final class ChangeFeed implements EventStore, AutoCloseable {
+    private static final long REOPEN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final FeedContext context;
     private final LocalReads localReads;
     private final FeedWriter writer;
@@ -29,10 +32,13 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
     private final GapFetcher gaps;
     private final TransferGuard transferGuard;
     private final ClientReads clients;
+    private boolean isReopening;
+    private long reopenNanos;
 
     /** Close it after the executors have stopped. */
     public ChangeFeed(ReplicaEnvironment environment, FeedSettings settings) {
         context = new FeedContext(environment, settings);
+        reopenNanos = environment.getNanos();
         writer = new FeedWriter(context, this::startClientReads);
         retention = new Retention(context);
         peers = new PeerReads(context);
@@ -103,6 +109,16 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
     }
 
     @Override
+    public boolean isTransferStalled() {
+        return transferGuard.isStalled();
+    }
+
+    @Override
+    public void waiveTransferEvents() {
+        transferGuard.waiveEvents();
+    }
+
+    @Override
     public void readEvents(EventRead read, LogPoint point, Consumer<byte[]> callback) {
         clients.addRead(
                 read,
@@ -140,12 +156,22 @@ public final class ChangeFeed implements EventStore, AutoCloseable {
         if (writer.isReadable()) {
             retention.tick(nowNanos, registry.isDiskSpaceLow());
             context.start.storeIfChanged();
+            reopenFilesIfDue(nowNanos);
         }
         detectLoss();
         boolean isStateComplete = registry.isStateComplete();
         context.lossMarker.update(context.lossMarker.isSet() && !(isStateComplete && gaps.isComplete()));
         transferGuard.tick(nowNanos);
         gaps.tick(nowNanos, isStateComplete || transferGuard.isTransferWaiting());
+    }
+
+    /** A read error at the start may be transient, and no other disk need have that file's events. */
+    private void reopenFilesIfDue(long nowNanos) {
+        if (!isReopening && context.files.hasUnopenedFiles() && nowNanos - reopenNanos >= REOPEN_INTERVAL_NANOS) {
+            isReopening = true;
+            reopenNanos = nowNanos;
+            context.runInBackground(context.files::reopenFiles, _ -> isReopening = false);
+        }
     }
 
     private void detectLoss() {

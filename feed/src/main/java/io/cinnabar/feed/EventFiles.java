@@ -22,6 +22,7 @@ final class EventFiles {
 
     private final FileSystem fileSystem;
     private final List<EventFile> files = new CopyOnWriteArrayList<>();
+    private final List<String> unopenedNames = new CopyOnWriteArrayList<>();
     private final AtomicLong lastId = new AtomicLong();
     private final AtomicBoolean hasNewDamage = new AtomicBoolean();
 
@@ -30,7 +31,7 @@ final class EventFiles {
     }
 
     /**
-     * Opens the existing files, with I/O. One that is unreadable is left for the next start.
+     * Opens the existing files, with I/O. One that is unreadable is left for {@link #reopenFiles}.
      *
      * @param checkpointIndex no replay emits the events up to it, and those that this replica emitted were synced before it
      */
@@ -44,6 +45,7 @@ final class EventFiles {
                 }
             } catch (StorageException e) {
                 LOGGER.error("the events of file={} will be fetched from the peers: {}", name, e.getMessage());
+                unopenedNames.add(name);
                 recordDamage();
             }
         }
@@ -59,6 +61,24 @@ final class EventFiles {
                 recordDamage();
             }
         }
+    }
+
+    boolean hasUnopenedFiles() {
+        return !unopenedNames.isEmpty();
+    }
+
+    /** Tries again, with I/O, to open the files that {@link #load} could not. Returns whether none is left. */
+    boolean reopenFiles() {
+        for (String name : List.copyOf(unopenedNames)) {
+            try {
+                files.add(EventFile.open(fileSystem, name, this::recordDamage));
+                unopenedNames.remove(name);
+                LOGGER.info("file={} is readable again", name);
+            } catch (StorageException e) {
+                LOGGER.debug("file={} is still unreadable: {}", name, e.getMessage());
+            }
+        }
+        return unopenedNames.isEmpty();
     }
 
     /** Returns whether a file has turned out to be damaged or unreadable since the last {@link #pollNewDamage}. */

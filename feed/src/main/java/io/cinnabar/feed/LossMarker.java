@@ -30,6 +30,11 @@ final class LossMarker {
         return isSet;
     }
 
+    /** Returns whether a restart would find the file. */
+    boolean isDurable() {
+        return isSet && isStored && !isWriting;
+    }
+
     /** A write that a full disk has refused is repeated by the next call. */
     void update(boolean isSet) {
         this.isSet = isSet;
@@ -37,7 +42,7 @@ final class LossMarker {
             return;
         }
         isWriting = true;
-        // The metadata write that ends the stale state then follows the creation, and syncs the directory.
+        // The metadata write that ends the stale state then follows the creation.
         Executor executor = isSet
                 ? context.environment.executors().metadata()
                 : context.environment.executors().background();
@@ -59,6 +64,9 @@ final class LossMarker {
                 } else {
                     fileSystem.delete(FILE_NAME);
                 }
+            }
+            if (isPresent) {
+                fileSystem.syncDirectory();
             }
             return true;
         } catch (DiskFullException e) {

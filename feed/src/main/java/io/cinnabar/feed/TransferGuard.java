@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when a transferred state may be stored: once a majority of peers has confirmed its events, or this replica has
  * fetched them. Until then the replica keeps its checkpoint, its log and any gap, so a replay can still emit them. Every
- * event below a stored checkpoint is therefore on that disk or on a majority. See journal/change-feed.md. Confined to core.
+ * event below a stored checkpoint is therefore on that disk or on a majority, unless sales needed the transfer and the
+ * disk has a {@link LossMarker}. See journal/change-feed.md. Confined to core.
  *
  * <pre>
  * EVENT_SYNC_REQUEST   i64 index; repeated until it is answered
@@ -36,6 +37,7 @@ final class TransferGuard {
     private final Set<Integer> confirmedPeerIds = new HashSet<>();
     private boolean isTransferWaiting;
     private boolean isStallLogged;
+    private boolean areEventsWaived;
     private long waitStartNanos;
     private long requestNanos;
 
@@ -69,6 +71,7 @@ final class TransferGuard {
         confirmedPeerIds.clear();
         isTransferWaiting = false;
         isStallLogged = false;
+        areEventsWaived = false;
         requestNanos = context.environment.getNanos() - REQUEST_INTERVAL_NANOS;
     }
 
@@ -90,7 +93,9 @@ final class TransferGuard {
 
     TransferDurability requestDurability(boolean canReplay) {
         context.canReplay = canReplay;
-        if (!needsEvents() || gaps.isCompleteAfter(context.replica.getCheckpointIndex())) {
+        if (!needsEvents()
+                || (areEventsWaived && context.lossMarker.isDurable())
+                || gaps.isCompleteAfter(context.replica.getCheckpointIndex())) {
             return TransferDurability.DURABLE;
         }
         long nowNanos = context.environment.getNanos();
@@ -107,14 +112,30 @@ final class TransferGuard {
         return TransferDurability.PENDING;
     }
 
+    /** A full disk would not store the transfer either. */
+    boolean isStalled() {
+        return isTransferWaiting() && isFetchStalled() && !writer.isDiskFull() && !gaps.isDiskFull();
+    }
+
+    void waiveEvents() {
+        if (!areEventsWaived) {
+            LOGGER.warn(
+                    "sales need this replica, so snapshotIndex={} is stored before its events are fetched",
+                    context.engineStartIndex);
+            areEventsWaived = true;
+            gaps.clearSearchResults();
+        }
+        context.lossMarker.update(true);
+    }
+
     private boolean isFetchStalled() {
         long nowNanos = context.environment.getNanos();
         return Math.min(nowNanos - waitStartNanos, nowNanos - gaps.getProgressNanos()) >= FETCH_TIMEOUT_NANOS;
     }
 
-    /** Sales wait too, if the majority needs this replica. A full disk has a warning of its own. */
+    /** A full disk has a warning of its own. */
     private @Nullable String findWarning() {
-        return isTransferWaiting() && isFetchStalled() && !writer.isDiskFull() && !gaps.isDiskFull()
+        return isStalled()
                 ? "Its transfer waits for events of the change feed that no connected replica supplies. Start each"
                         + " replica that is down, on an empty disk if its own is lost."
                 : null;

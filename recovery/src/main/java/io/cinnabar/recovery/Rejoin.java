@@ -61,6 +61,7 @@ final class Rejoin {
     private final LogPuller statePuller;
 
     private final ServingCriterion servingCriterion;
+    private final EventWait eventWait;
     private Phase phase;
     private CheckpointCondition checkpointCondition;
 
@@ -74,6 +75,9 @@ final class Rejoin {
     private boolean hasSavedDetails;
 
     private int remainingTransferCount = MAX_TRANSFER_FAILURES;
+
+    /** The entry that the latest replay could not get, or 0. Another is possible only while a peer has it. */
+    private long stuckIndex;
 
     private long transferStartNanos;
 
@@ -130,6 +134,7 @@ final class Rejoin {
         logCatchUp = new LogCatchUp(context, sources, effects);
         statePuller = new LogPuller(context, sources);
         servingCriterion = new ServingCriterion(context, report);
+        eventWait = new EventWait(context);
 
         nextCheckpointNanos = context.getNanos();
         phase = startPlanning(0, false);
@@ -317,6 +322,10 @@ final class Rejoin {
             return planning;
         }
         boolean isReusable = checkpointCondition == CheckpointCondition.TRUSTED;
+        if (isReusable && !isStateUnreadable && eventWait.isExecutingLog(log, state)) {
+            loadCheckpointIfAbsent(state);
+            return planning;
+        }
         if (isStateUnreadable) {
             if (remainingTransferCount > 0 && canReplaceState(log)) {
                 report.recordRoute(Route.TRANSFER);
@@ -431,6 +440,7 @@ final class Rejoin {
         boolean isFollowing = logCatchUp.getMode() == Mode.FOLLOWING;
         pullForState(log, state);
         if (statePuller.isStuck() || logCatchUp.getPuller().isStuck()) {
+            stuckIndex = statePuller.isStuck() ? state.nextIndex() : log.commitIndex() + 1;
             return startPlanning(0, true);
         }
         if (!isFollowing) {
@@ -481,6 +491,12 @@ final class Rejoin {
         } else if (state.origin() == Origin.TRANSFER) {
             pullForState(log, state);
         }
+        if (areSalesWaitingForEvents(transfer, log)
+                && !eventWait.tryWaiveEvents(
+                        log, checkpointCondition == CheckpointCondition.TRUSTED && !isStateUnreadable)) {
+            LOGGER.info("the transfer ends, so that the local log is executed for its events");
+            transfer.cancel();
+        }
         Phase next = switch (transfer.poll(() -> canReplayFromCheckpoint(log))) {
             case Transfer.Fetching _, Transfer.Committing _ -> transferring;
             case Transfer.Committed committed -> {
@@ -503,7 +519,20 @@ final class Rejoin {
         return next;
     }
 
+    /** A log that does not follow the leader counts in no quorum until the transfer is stored. */
+    private boolean areSalesWaitingForEvents(Transfer transfer, LogView log) {
+        return context.host().getEventStore().isTransferStalled()
+                && logCatchUp.getMode() != Mode.FOLLOWING
+                && log.hasLeader()
+                && logCatchUp.areCommitsStalled(log)
+                && !transfer.isCommitting()
+                && !canReplayFromCheckpoint(log);
+    }
+
     private boolean canReplayFromCheckpoint(LogView log) {
+        if (stuckIndex > context.store().getPoint().index() && !sources.hasEntry(stuckIndex)) {
+            return false;
+        }
         long unreadableIndex =
                 context.log().findLastReadableIndex(context.store().getPoint().index() + 1) + 1;
         boolean hasEarlierEntries = unreadableIndex > getLastUnloggedIndex(log) || sources.hasEntry(unreadableIndex);

@@ -47,6 +47,14 @@ public interface EventStore {
         return TransferDurability.DURABLE;
     }
 
+    /** Returns whether a transfer lacks only its events, and no peer has supplied any for some seconds. */
+    default boolean isTransferStalled() {
+        return false;
+    }
+
+    /** Lets the running transfer be stored once the disk is marked as lacking events, which are then fetched later. */
+    default void waiveTransferEvents() {}
+
     /**
      * Passes the encoded result of {@code read} to {@code callback}, on core. An empty one makes the client repeat it.
      *

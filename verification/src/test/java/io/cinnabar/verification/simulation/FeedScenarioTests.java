@@ -15,6 +15,8 @@ import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.client.ProgressChecker;
 import io.cinnabar.verification.simulation.client.SimulatedConsumer;
 import io.cinnabar.verification.simulation.client.Workload;
+import io.cinnabar.verification.simulation.cluster.EventQueue;
+import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
 import io.cinnabar.verification.simulation.fault.Divergence;
 import java.util.ArrayList;
@@ -22,7 +24,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The change feed loses no event while a minority of the disks is lost, and says so when it has none. */
 class FeedScenarioTests {
@@ -113,7 +114,6 @@ class FeedScenarioTests {
     }
 
     @Test
-    @ExpectedToFail(value = "the receiver cannot skip, and awaits them", withExceptions = AssertionError.class)
     void salesResumeWhileOnlyAnUnreachableReplicaHasTheEventsOfATransfer() {
         try (Scenario scenario = createScenarioWithoutReplay()) {
             SimulatedMachine source = scenario.getLeader();
@@ -125,6 +125,66 @@ class FeedScenarioTests {
             receiver.start();
 
             scenario.buySeat(source, 10);
+
+            SimulatedConsumer consumer = new SimulatedConsumer(scenario.cluster);
+            scenario.runMillis(10_000);
+            assertThat(receiver.getStatus().health().lacksOnlyEvents()).isTrue();
+            receiver.losePower();
+            receiver.start();
+            scenario.runMillis(20_000);
+            assertThat(consumer.isExpired()).isFalse();
+            scenario.startAll();
+            scenario.checkProgress();
+            deleteEventsOfOthers(scenario, receiver);
+            checkWholeFeed(scenario, List.of(receiver));
+        }
+    }
+
+    @Test
+    void aTransferThatSalesNeedFirstEmitsTheEventsThatOnlyItsLogHas() {
+        try (Scenario scenario = createScenarioWithoutReplay()) {
+            SimulatedMachine source = scenario.getLeader();
+            SimulatedMachine unexecuted = scenario.listFollowers().getFirst();
+            scenario.storeCheckpoint();
+            EventCursor cursor = read(scenario, source, EventRead.Kind.LATEST_CURSOR, EventCursor.ORIGIN, 0)
+                    .block()
+                    .getEnd();
+            unexecuted.stall(ExecutorKind.BACKGROUND, 60_000 * EventQueue.MILLISECOND);
+            scenario.buySeat(source, 8);
+            scenario.runMillis(400);
+            unexecuted.losePower();
+            sellBeyondTheLogRetention(scenario);
+            scenario.listOthers(List.of(unexecuted)).forEach(SimulatedMachine::kill);
+            damageEvents(source);
+            source.start();
+            scenario.runMillis(2000);
+            unexecuted.start();
+
+            scenario.buySeat(source, 10);
+
+            scenario.runMillis(3000);
+            EventReadResult result = read(scenario, unexecuted, EventRead.Kind.EVENTS, cursor, 100);
+            assertThat(InventoryEvent.decodeBlock(result.block()))
+                    .anyMatch(event -> event.type().isAboutBooking());
+        }
+    }
+
+    @Test
+    void eventsThatWereUnreadableAtTheStartAreServedOnceTheErrorEnds() {
+        try (Scenario scenario = new Scenario(3, new TestProfile())) {
+            SimulatedMachine holder = scenario.getLeader();
+            scenario.buySeat(holder, 0);
+            scenario.storeCheckpoint();
+            holder.kill();
+            deleteEventsOfOthers(scenario, holder);
+            holder.getDisk().setUnreadableFiles(name -> name.matches(FILE_PATTERN));
+            holder.start();
+            scenario.runMillis(500);
+
+            holder.getDisk().setUnreadableFiles(_ -> false);
+            scenario.runMillis(10_000);
+
+            checkWholeFeed(scenario, scenario.getMachines());
         }
     }
 
@@ -413,6 +473,12 @@ class FeedScenarioTests {
         SimulatedMachine receiver = followers.getFirst();
         scenario.storeCheckpoint();
         receiver.kill();
+        sellBeyondTheLogRetention(scenario);
+        followers.getLast().kill();
+        return receiver;
+    }
+
+    private static void sellBeyondTheLogRetention(Scenario scenario) {
         for (int seatIndex = 0; seatIndex < 4; seatIndex++) {
             byte[] details = new byte[60_000];
             scenario.context.random().nextBytes(details);
@@ -421,8 +487,6 @@ class FeedScenarioTests {
                     new Command.Buy(scenario.createBookingId(), Scenario.createLines(seatIndex), details));
             scenario.runMillis(2000);
         }
-        followers.getLast().kill();
-        return receiver;
     }
 
     /** Only the leader has executed the entries that commit while the first follower has a gap and the second is down. */

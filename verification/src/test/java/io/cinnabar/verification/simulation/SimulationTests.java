@@ -13,9 +13,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTests {
     @Test
@@ -52,20 +50,6 @@ class SimulationTests {
     @Test
     void slowMajorityBesideAHungDiskAnswersRequests() {
         assertThat(Simulation.runSeed(52_002_801).violation()).isNull();
-    }
-
-    @Test
-    @Tag("full")
-    @ExpectedToFail(value = "see journal/bugs/open-seeds.md", withExceptions = AssertionError.class)
-    void salesResumeAfterRestoredDisksAndUnreadableEvents() {
-        assertThat(Simulation.runSeed(8_018_233).violation()).isNull();
-    }
-
-    @Test
-    @Tag("full")
-    @ExpectedToFail(value = "see journal/bugs/open-seeds.md", withExceptions = AssertionError.class)
-    void readerOnAnOldDiskEndsItsTransfer() {
-        assertThat(Simulation.runSeed(8_016_162).violation()).isNull();
     }
 
     @Test
