@@ -85,7 +85,7 @@ public final class CinnabarClient implements AutoCloseable {
 
     /**
      * Executes a command under the caller's id. For {@code retention} after this call, making the same call, from any
-     * client, returns the first result or fails. Later it may execute again. The command must be equal, so a repeat of a
+     * client, returns the first result or fails. Later it executes again only if it was rejected. The command must be equal, so a repeat of a
      * sale needs the same booking id; its retention may differ. It takes effect within the request timeout,
      * {@code retention} or one minute, whichever is shortest, or never.
      */

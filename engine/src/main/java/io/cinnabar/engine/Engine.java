@@ -17,6 +17,7 @@ import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.file.FileSystem;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -221,6 +222,11 @@ public final class Engine implements AutoCloseable {
     /** Thread-safe. */
     public SpillStore getSpillStore() {
         return spillStore;
+    }
+
+    /** Returns the bytes of each retailer's results, by the hash of its name, as of the last sweeps. Thread-safe. */
+    public Map<Long, Long> getRetailerBytes() {
+        return state.getRetailerUsage().getBytesByNameHash();
     }
 
     /** Returns the space of each partition. Thread-safe. */

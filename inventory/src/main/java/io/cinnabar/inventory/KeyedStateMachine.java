@@ -19,6 +19,7 @@ import io.cinnabar.inventory.state.Rules;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.CommandFingerprints;
 import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
@@ -28,14 +29,21 @@ import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.KeyedCommand;
+import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.protocol.inventory.Rejection;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Unwraps a {@link KeyedCommand}, and decides how long its result is kept. Other requests pass through. */
 final class KeyedStateMachine extends ForwardingStateMachine implements ResultPolicy {
     /** Ends the receipt of a command that needs no admin role, from format version 4. Decoders ignore it. */
     private static final byte UNPRIVILEGED_MARKER = -1;
+
+    /** These can be accepted any number of times on one departure. */
+    private static final Set<Opcode> BUDGETED_OPCODES =
+            EnumSet.of(Opcode.HOLD, Opcode.BUY, Opcode.EXTEND, Opcode.EXCHANGE, Opcode.AMEND);
 
     private static final int NO_OFFSET = -1;
     private static final Rejection.Cause[] CAUSES = Rejection.Cause.values();
@@ -155,12 +163,12 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     @Override
     public void executeCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        isIdReused = false;
         if (!isKeyed(array, offset)) {
-            delegate.executeCommand(array, offset, context, result);
+            executePlainCommand(array, offset, context, result);
             return;
         }
         int contentOffset = getContentOffset(array, offset);
-        isIdReused = false;
         isLongLived = isLongLived(array, offset, context);
         if (hasCommand(array, offset)) {
             if (hasDerivedBookingId(array, offset, context)) {
@@ -190,7 +198,8 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     @Override
     public boolean answerWithoutGrowth(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
         if (!isKeyed(array, offset)) {
-            return delegate.answerWithoutGrowth(array, offset, context, result);
+            isIdReused = needsUsedId(array, offset, context) && isApplied(array, offset, context);
+            return isIdReused || delegate.answerWithoutGrowth(array, offset, context, result);
         }
         isIdReused = false;
         if (hasMode(array, offset, KeyedCommand.FORMER_TOKENS, context)) {
@@ -224,7 +233,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
 
     @Override
     public boolean isLookupRefused(byte[] array, int offset) {
-        return isKeyed(array, offset) && isIdReused;
+        return isIdReused;
     }
 
     @Override
@@ -246,15 +255,47 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         return idOffset == NO_OFFSET ? 0 : Bytes.getLong(array, idOffset);
     }
 
-    /** Refusing sales suffices: the other commands need a booking or the admin role. */
+    /** A command that is not refused here ends or purchases a booking, or needs the admin role. */
     @Override
     public boolean needsOpaqueIdBudget(byte[] array, int offset) {
+        if (!leavesIdRecord(array, offset)) {
+            return false;
+        }
+        int commandOffset = isKeyed(array, offset) ? getContentOffset(array, offset) : offset;
+        return BUDGETED_OPCODES.contains(Opcode.fromCode(getMarker(array, commandOffset)));
+    }
+
+    @Override
+    public boolean leavesIdRecord(byte[] array, int offset) {
         int idOffset = findNewBookingId(array, offset);
-        return idOffset != NO_OFFSET
-                && (!TimedIds.isTimed(Bytes.getLong(array, idOffset))
-                        || (isKeyed(array, offset)
-                                && getMode(array, offset) != 0
-                                && !TimedIds.isTimed(Envelope.getRequestIdHigh(array, offset))));
+        if (idOffset != NO_OFFSET && !TimedIds.isTimed(Bytes.getLong(array, idOffset))) {
+            return true;
+        }
+        return isKeyed(array, offset)
+                ? hasCommand(array, offset)
+                        && getMode(array, offset) != 0
+                        && !TimedIds.isTimed(Envelope.getRequestIdHigh(array, offset))
+                : idOffset == NO_OFFSET && hasCallersOpaqueId(array, offset);
+    }
+
+    @Override
+    public boolean hasCapacityForIds(byte[] array, int offset, ExecutionContext context) {
+        boolean isRetailer = CallerNames.isRetailer(context.getCallerName());
+        if (!(isRetailer ? leavesIdRecord(array, offset) : needsOpaqueIdBudget(array, offset))
+                || !Rules.forEntry(context).keepsOpaqueIds()) {
+            return true;
+        }
+        int keyCount = Envelope.getKeyCount(array, offset);
+        int recordCount = isKeyed(array, offset)
+                ? appliedRequests.countOpaqueRecords(new WrappedCommandContext(context, null), keyCount - 1)
+                : appliedRequests.countOpaqueRecords(context, keyCount);
+        return recordCount < Limits.MAX_OPAQUE_ID_RECORDS / (isRetailer ? 2 : 1);
+    }
+
+    /** A client asks for an extra retention only under an id that its caller chose, and may therefore repeat. */
+    private static boolean hasCallersOpaqueId(byte[] array, int offset) {
+        return Deadlines.getExtraRetentionMillis(Envelope.getDeadline(array, offset)) > 0
+                && !TimedIds.isTimed(Envelope.getRequestIdHigh(array, offset));
     }
 
     /** Returns the offset of the booking id of a hold or a buy, which may be wrapped, or {@link #NO_OFFSET}. */
@@ -272,7 +313,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
     public long getRetentionEnd(byte[] array, int offset, long logTime, int longLivedBytes) {
         long minRetentionEnd = Deadlines.getRetentionEnd(Envelope.getDeadline(array, offset));
         if (!isKeyed(array, offset)) {
-            return minRetentionEnd;
+            return isIdReused ? ID_REUSED : minRetentionEnd;
         }
         if (!shouldStoreResult) {
             return isIdReused ? ID_REUSED : NOT_STORED;
@@ -295,6 +336,39 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         }
         byte lastByte = result.getArray()[result.getOffset() + result.getRemaining() - 1];
         return lastByte != UNPRIVILEGED_MARKER || !result.readString().isEmpty() || !result.readBoolean();
+    }
+
+    private void executePlainCommand(byte[] array, int offset, ExecutionContext context, ByteWriter result) {
+        boolean needsUsedId = needsUsedId(array, offset, context);
+        isIdReused = needsUsedId && isApplied(array, offset, context);
+        if (isIdReused) {
+            return;
+        }
+        int resultOffset = result.getLength();
+        delegate.executeCommand(array, offset, context, result);
+        if (needsUsedId && result.getArray()[resultOffset] != 0) {
+            addUsedId(array, offset, context);
+        }
+    }
+
+    /** Selects a command that is not keyed, and returns whether only its request id could refuse a late repeat. */
+    private boolean needsUsedId(byte[] array, int offset, ExecutionContext context) {
+        if (!hasCallersOpaqueId(array, offset) || !Rules.forEntry(context).keepsOpaqueIds()) {
+            return false;
+        }
+        describer.wrap(array, offset, context);
+        return KeyRetention.select(describer.getRequest(), true).isUnguarded();
+    }
+
+    private void addUsedId(byte[] array, int offset, ExecutionContext context) {
+        Request command = describer.getRequest();
+        appliedRequests.addUsedId(
+                context,
+                command.keyCount,
+                computeHashHigh(array, offset),
+                computeIdLow(array, offset, context),
+                getOrigin(array, offset, context),
+                command.opcode == Opcode.EXTEND);
     }
 
     private void validateCommand(byte[] array, int offset, int commandOffset, int end) {
@@ -540,7 +614,7 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
         }
         boolean isAccepted = new ByteReader(commandResult.getArray()).readBoolean();
         Request command = describer.getRequest();
-        if (isAccepted && usesKeyRecords) {
+        if (usesKeyRecords && (isAccepted || recordsRejection(array, keyedOffset, context))) {
             appliedRequests.addRecords(
                     context,
                     command.keyCount,
@@ -548,19 +622,21 @@ final class KeyedStateMachine extends ForwardingStateMachine implements ResultPo
                     computeIdLow(array, keyedOffset, context),
                     getOrigin(array, keyedOffset, context),
                     getFingerprint(array, keyedOffset),
-                    isBookingIdOfSale(array, keyedOffset));
+                    isAccepted && isBookingIdOfSale(array, keyedOffset));
         }
         // A timed id is only looked up: it has a used id if the request was applied before format version 7.
         if (isAccepted && leavesUsedId && hasOpaqueKey(array, keyedOffset, context)) {
-            appliedRequests.addUsedId(
-                    context,
-                    command.keyCount,
-                    computeHashHigh(array, keyedOffset),
-                    computeIdLow(array, keyedOffset, context),
-                    getOrigin(array, keyedOffset, context),
-                    command.opcode == Opcode.EXTEND);
+            addUsedId(array, keyedOffset, context);
         }
         return !isIdReused;
+    }
+
+    /** A sold-out train can reject without end, so rejections get only the first records of a departure. */
+    private boolean recordsRejection(byte[] array, int keyedOffset, ExecutionContext context) {
+        return Rules.forEntry(context).keepsOpaqueIds()
+                && !isRejectionResolvedByCaller()
+                && findKeyUse(array, keyedOffset, context) == KeyUse.NONE
+                && appliedRequests.countOpaqueRecords(context, describer.getRequest().keyCount) < Limits.MAX_USED_IDS;
     }
 
     private boolean leavesUsedId(byte[] array, int keyedOffset, ExecutionContext context) {

@@ -4,9 +4,8 @@
  * <h2>Used ids and forwards</h2>
  *
  * <ul>
- *   <li>A used id takes 8 bytes. It is a 61-bit fingerprint: a collision can only reject a new id, with a probability
- *       of 1e-12 for a departure at its limit. The oldest of each kind are overwritten, but never those that state
- *       format 3 recorded.
+ *   <li>A used id takes 8 bytes. It is a 60-bit fingerprint: a collision can only reject a new id, with a probability
+ *       of 1e-12 for each million ids on its departure. Up to state format 7, the oldest of each kind were overwritten.
  *   <li>A forward takes 64 bytes for up to two departures and 160 for eight. Beyond 192 MiB on a departure, a new one
  *       replaces an old one, which leaves a used id.
  *   <li>With one coach on each departure, the forward of a retirement takes at least 32 bytes less than the booking's

@@ -111,7 +111,8 @@ class BookingHistoryTests extends InventoryTestBase {
     }
 
     @Test
-    void onlyTheOldestIdsAreForgottenAtTheLimit() {
+    void onlyTheOldestIdsAreForgottenAtTheLimitOfVersionSevenAndNoneLater() {
+        inventory.engine.setFormatVersion(FormatVersion.V7);
         int excessCount = 1000;
         int holdCount = Limits.MAX_USED_IDS + excessCount;
         LongFunction<Command.Hold> holds =
@@ -127,7 +128,16 @@ class BookingHistoryTests extends InventoryTestBase {
         for (int index = excessCount; index < holdCount; index += 29) {
             assertRejected(holds.apply(index), Cause.BOOKING_ENDED);
         }
-        accept(holds.apply(excessCount - 1));
+        inventory.engine.setFormatVersion(FormatVersion.V8);
+        for (int index = 0; index < excessCount; index++) {
+            inventory.now++;
+            accept(holds.apply(index));
+        }
+        advanceAndSweep(Duration.ofMinutes(11));
+        inventory.reloadImages();
+        for (int index = 0; index < holdCount; index += index < 3 * excessCount ? 1 : 29) {
+            assertRejected(holds.apply(index), Cause.BOOKING_ENDED);
+        }
     }
 
     @Test
@@ -168,7 +178,7 @@ class BookingHistoryTests extends InventoryTestBase {
         inventory.reloadImages();
         assertRejected(bought, Cause.BOOKING_ENDED);
         assertRejected(holds.apply(Limits.MAX_USED_IDS), Cause.BOOKING_ENDED);
-        accept(holds.apply(Limits.MAX_USED_IDS - 1));
+        assertRejected(holds.apply(Limits.MAX_USED_IDS - 1), Cause.BOOKING_ENDED);
     }
 
     @Test

@@ -168,6 +168,6 @@ public final class RequestValidator {
                 : new InvalidRequest(
                         index,
                         Refusal.MEMORY_FULL,
-                        "this retailer's stored results exceed its share of the memory until some expire; use timed keys with a shorter lifetime");
+                        "this retailer's results or opaque ids exceed its share of the memory until some expire; use timed keys with a short lifetime");
     }
 }

@@ -16,6 +16,7 @@ import io.cinnabar.protocol.Deadlines;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.TimedIds;
+import java.time.Duration;
 import java.util.Map;
 
 /**
@@ -33,6 +34,10 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
 
     /** No retailer is refused before a partition's results take this fraction of its capacity. */
     private static final int RETAILER_DIVISOR = 8;
+
+    // What a retailer is charged for the records of an opaque id, whose real lifetime depends on their departure.
+    private static final int ID_RECORD_BYTES = 24;
+    private static final long ID_RECORD_MILLIS = Duration.ofDays(90).toMillis();
 
     private final ResultPolicy policy;
     private final int capacityBytes;
@@ -94,20 +99,27 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
         } else if (hasIdOutsideWindow(array, offset, context)) {
             policy.describeExpiry(array, offset, context, result.writeEnum(ResultCode.ID_EXPIRED));
         } else if (Deadlines.isLookup(field)) {
-            int codeOffset = result.getLength();
-            if (!delegate.answerWithoutGrowth(array, offset, context, result.writeEnum(ResultCode.EXECUTED))) {
-                result.truncate(codeOffset);
-                result.writeEnum(ResultCode.DEADLINE_EXCEEDED);
-            } else if (policy.isLookupRefused(array, offset)) {
-                result.truncate(codeOffset);
-                result.writeEnum(ResultCode.REQUEST_ID_REUSED);
-            }
+            answerLookup(array, offset, context, ResultCode.DEADLINE_EXCEEDED, result);
         } else if (deadline < logTime) {
             result.writeEnum(ResultCode.DEADLINE_EXCEEDED);
         } else if (!hasCapacity(array, offset, context)) {
             result.writeEnum(ResultCode.RESULT_STORE_FULL);
+        } else if (!policy.hasCapacityForIds(array, offset, context)) {
+            answerLookup(array, offset, context, ResultCode.RESULT_STORE_FULL, result);
         } else {
             executeAndStore(array, offset, context, result);
+        }
+    }
+
+    private void answerLookup(
+            byte[] array, int offset, ExecutionContext context, ResultCode missCode, ByteWriter result) {
+        int codeOffset = result.getLength();
+        if (!delegate.answerWithoutGrowth(array, offset, context, result.writeEnum(ResultCode.EXECUTED))) {
+            result.truncate(codeOffset);
+            result.writeEnum(missCode);
+        } else if (policy.isLookupRefused(array, offset)) {
+            result.truncate(codeOffset);
+            result.writeEnum(ResultCode.REQUEST_ID_REUSED);
         }
     }
 
@@ -254,6 +266,14 @@ public final class DeduplicatingStateMachine extends ForwardingStateMachine {
             storeRecords(array, offset, context, retentionEnd, isLongLived, result, resultOffset);
         }
         chargeRetailer(result.getLength() - resultOffset, retentionEnd, context);
+        if (isCountedRetailer(context) && policy.leavesIdRecord(array, offset)) {
+            RetailerLedger.addBytes(
+                    shared,
+                    RetailerBudget.getIdRecordAccount(CallerNames.hashTokenName(context.getCallerName())),
+                    ID_RECORD_BYTES,
+                    logTime + ID_RECORD_MILLIS,
+                    logTime);
+        }
         if (EngineRules.forEntry(context).convertsResults()) {
             results.markConverted(shared); // This result may have created the store.
         }

@@ -34,6 +34,16 @@ public interface ResultPolicy {
         return 0;
     }
 
+    /** Returns whether the command's segments can take the records that its ids leave. If not, it is only looked up. */
+    default boolean hasCapacityForIds(byte[] array, int offset, ExecutionContext context) {
+        return true;
+    }
+
+    /** Returns whether the command can leave a record of an opaque id, besides its result. */
+    default boolean leavesIdRecord(byte[] array, int offset) {
+        return false;
+    }
+
     /** Returns the retention end, from format version 5, of a long-lived record that an earlier version stored. */
     default long convertRetentionEnd(StoredResult stored, long logTime) {
         return stored.retentionEnd();

@@ -22,6 +22,11 @@ public final class RetailerBudget {
         shareBytes = (double) Math.max(1, Math.max(poolBytes - usedBytes, poolBytes / MIN_SHARE_DIVISOR));
     }
 
+    /** The records of a retailer's opaque ids last for months, so they have a share apart from its results. */
+    public static long getIdRecordAccount(long nameHash) {
+        return ~nameHash;
+    }
+
     /** Returns the used fraction of the share of the retailer with {@code nameHash}. */
     public double computeUtilization(long nameHash) {
         return bytesByNameHash.getOrDefault(nameHash, 0L) / shareBytes;

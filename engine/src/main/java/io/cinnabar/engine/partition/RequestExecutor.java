@@ -95,6 +95,7 @@ public final class RequestExecutor {
         Segment shared = context.getSharedSegment();
         opaqueIdBytes += shared.getRoot() == Image.NULL ? 0 : stateMachine.measureSharedOpaqueIdBytes(shared);
         partition.setOpaqueIdBytes(opaqueIdBytes);
+        state.getRetailerUsage().updatePartition(partitionNumber, stateMachine.measureRetailerBytes(shared, logTime));
         partition.getImage().trim();
     }
 

@@ -291,6 +291,9 @@ class DeduplicatingStateMachineTests {
         assertThat(submit(0, now + 60_000, 1000)).isEqualTo(createExecuted(1));
         engine.setCallerName(CallerNames.formatRetailer("modest", 0).getBytes(StandardCharsets.US_ASCII));
         assertThat(submit(0, now + 60_000, 1000).code()).isEqualTo(ResultCode.EXECUTED);
+        engine.sweepAll(now);
+        assertThat(engine.getState().getRetailerUsage().getBytesByNameHash().values())
+                .containsExactlyInAnyOrder(1040L, 1040L * storedCount);
         now += 120_000;
         engine.sweepAll(now);
         assertThat(engine.getState().getSharedSegment(Partition.getNumber(key)).getRoot())

@@ -52,12 +52,24 @@ public final class AppliedRequests {
         }
     }
 
+    /** Returns the highest number of records of opaque ids on one of the declared departures. */
+    public int countOpaqueRecords(ExecutionContext context, int keyCount) {
+        departures.bind(context, keyCount);
+        int maxCount = 0;
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            if (hasDepartureRoot(keyIndex)) {
+                maxCount = Math.max(maxCount, departures.get(keyIndex).usedIds.countOpaqueRecords());
+            }
+        }
+        return maxCount;
+    }
+
     public boolean containsUsedId(
             ExecutionContext context, int keyCount, long hashHigh, long hashLow, IdOrigin origin) {
         departures.bind(context, keyCount);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             StoredDeparture departure = departures.get(keyIndex);
-            if (departure.root != Image.NULL
+            if (hasUsedIds(keyIndex)
                     && (origin == IdOrigin.DERIVED
                             ? departure.usedIds.containsUnflagged(hashHigh, hashLow)
                             : departure.usedIds.findOtherKeyCount(hashHigh, hashLow) != UsedIds.NOT_FOUND)) {
@@ -74,7 +86,7 @@ public final class AppliedRequests {
         departures.bind(context, keyCount);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             StoredDeparture departure = departures.get(keyIndex);
-            if (departure.root == Image.NULL) {
+            if (!hasUsedIds(keyIndex)) {
                 continue;
             }
             if (isExtension) {
@@ -89,6 +101,12 @@ public final class AppliedRequests {
         return hasDepartureRoot(keyIndex)
                 ? departures.get(keyIndex).requests.findUse(idHigh, idLow, origin, fingerprint)
                 : KeyUse.NONE;
+    }
+
+    private boolean hasUsedIds(int keyIndex) {
+        return departures.getRules().keepsOpaqueIds()
+                ? hasDepartureRoot(keyIndex)
+                : departures.get(keyIndex).root != Image.NULL;
     }
 
     private boolean hasDepartureRoot(int keyIndex) {

@@ -5,12 +5,10 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.cinnabar.engine.deduplication.IdOrigin;
 import io.cinnabar.engine.image.Image;
 import io.cinnabar.protocol.CommandFingerprints;
-import io.cinnabar.protocol.inventory.Limits;
 
 /**
- * The accepted requests with a caller's key that declared a departure. Records are appended to a {@link PageList}, and
- * overwrite the oldest at {@link Limits#MAX_USED_IDS}. Once the ring is full, the stored count is that limit plus the
- * index of the oldest record. The ring is counted, indexed and discarded with the {@link UsedIds}.
+ * The accepted requests with a caller's key that declared a departure. Records are appended to a {@link PageList}, as
+ * {@link RingCounts} describes. From format version 8 a rejected request can have one too. The ring is counted, indexed and discarded with the {@link UsedIds}.
  *
  * <pre>
  * 0  u64  a 61-bit hash of the request id, above the 2 bits of its {@link IdOrigin} and a flag for a sale
@@ -25,7 +23,6 @@ final class RequestRecords {
     static final int RECORD_BYTES = 16;
     private static final int FINGERPRINT_OFFSET = 8;
     private static final int RECORDS_PER_PAGE = PageList.PAGE_BYTES / RECORD_BYTES;
-    private static final int CAPACITY = Limits.MAX_USED_IDS;
     private static final long FLAGS_MASK = 7;
 
     /** The request created a booking whose id is the request id. */
@@ -45,7 +42,7 @@ final class RequestRecords {
     }
 
     int getCount() {
-        return Math.min(getStoredCount(), CAPACITY);
+        return RingCounts.getEntryCount(getStoredCount());
     }
 
     KeyUse findUse(long idHigh, long idLow, IdOrigin origin, long fingerprint) {
@@ -67,20 +64,21 @@ final class RequestRecords {
         Image image = departure.image;
         departure.forwards.createBlock();
         int storedCount = getStoredCount();
-        if (storedCount < CAPACITY && storedCount % RECORDS_PER_PAGE == 0) {
+        int recordIndex = RingCounts.getNextPosition(storedCount, departure.rules);
+        boolean overwrites = recordIndex < getCount();
+        if (!overwrites && recordIndex % RECORDS_PER_PAGE == 0) {
             PageList.addPage(image, getPagesField());
         }
-        int recordIndex = storedCount % CAPACITY;
         int record = PageList.getPage(image, getPagesField(), recordIndex / RECORDS_PER_PAGE)
                 + recordIndex % RECORDS_PER_PAGE * RECORD_BYTES;
-        if (storedCount >= CAPACITY) {
+        if (overwrites) {
             historyIndex.remove(hashRecord(record), record | HistoryIndex.REQUEST_FLAG);
         }
         image.putLong(
                 record,
                 hashId(idHigh, idLow) | (long) origin.getBits() << ORIGIN_SHIFT | (isBookingId ? SALE_FLAG : 0));
         image.putLong(record + FINGERPRINT_OFFSET, fingerprint);
-        setStoredCount(storedCount + 1 == 2 * CAPACITY ? CAPACITY : storedCount + 1);
+        setStoredCount(RingCounts.increment(storedCount, departure.rules));
         historyIndex.add(hashRecord(record), record | HistoryIndex.REQUEST_FLAG);
     }
 

@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
  * @param findsFormerResults a keyed request adopts the result that release 0.1 stored for its command
  * @param recordsRequestKeys every accepted request with a caller's key leaves a record with its whole fingerprint
  * @param hasTimetableRevisions a partition has a revision that follows its definitions
+ * @param keepsOpaqueIds used ids and request records are not overwritten, and a caller's id leaves one in more cases
  * @param compactsBookingPools a sweep frees the pages that a departure's bookings no longer need
  */
 public record Rules(
@@ -57,6 +58,7 @@ public record Rules(
         boolean findsFormerResults,
         boolean recordsRequestKeys,
         boolean hasTimetableRevisions,
+        boolean keepsOpaqueIds,
         boolean compactsBookingPools) {
     private static final Rules[] BY_VERSION = IntStream.rangeClosed(FormatVersion.V1, FormatVersion.CURRENT)
             .mapToObj(Rules::resolveRules)
@@ -95,6 +97,7 @@ public record Rules(
                 /* findsFormerResults= */ version <= FormatVersion.V6,
                 /* recordsRequestKeys= */ version >= FormatVersion.V7,
                 /* hasTimetableRevisions= */ version >= FormatVersion.V7,
+                /* keepsOpaqueIds= */ version >= FormatVersion.V8,
                 /* compactsBookingPools= */ version >= FormatVersion.V7);
     }
 }

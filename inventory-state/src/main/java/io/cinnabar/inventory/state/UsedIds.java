@@ -10,9 +10,9 @@ import io.cinnabar.protocol.TimedIds;
 import io.cinnabar.protocol.inventory.Limits;
 
 /**
- * The booking ids that a departure has used. Entries are appended to a {@link PageList}, and overwrite the oldest at
- * {@link Limits#MAX_USED_IDS}. An entry is a u64: a 61-bit fingerprint, above 3 bits that count the booking's other
- * departures. Once the ring is full, the stored count is the limit plus the position of the oldest entry.
+ * The booking ids that a departure has used. Entries are appended to a {@link PageList}, as
+ * {@link RingCounts} describes. An entry is a u64: a 61-bit fingerprint, above 3 bits that count the booking's other
+ * departures.
  *
  * <p>From {@link FormatVersion#V4}, purchases have a second ring, so that abandoned holds cannot overwrite them. A
  * ring is an offset, from which its fields are as far as the first ring's are from the {@link RootLayout root}.
@@ -80,6 +80,10 @@ final class UsedIds {
                 + getFrozenCount()
                 + departure.requests.getCount()
                 + timedIds.getCount();
+    }
+
+    int countOpaqueRecords() {
+        return getCount() - timedIds.getCount();
     }
 
     long measureOpaqueBytes() {
@@ -198,18 +202,20 @@ final class UsedIds {
         int storedCount = getStoredCount(ring);
         int pagesField = ring + RootLayout.USED_ID_PAGES_OFFSET;
         int offset = image.getInt(ring + RootLayout.NEXT_USED_ID_OFFSET);
-        if (storedCount % ENTRIES_PER_PAGE == 0) {
-            offset = storedCount < CAPACITY
-                    ? PageList.addPage(image, pagesField)
-                    : PageList.getPage(image, pagesField, (storedCount - CAPACITY) / ENTRIES_PER_PAGE);
+        int position = RingCounts.getNextPosition(storedCount, departure.rules);
+        boolean overwrites = position < RingCounts.getEntryCount(storedCount);
+        if (position % ENTRIES_PER_PAGE == 0) {
+            offset = overwrites
+                    ? PageList.getPage(image, pagesField, position / ENTRIES_PER_PAGE)
+                    : PageList.addPage(image, pagesField);
         }
-        if (storedCount >= CAPACITY) {
+        if (overwrites) {
             historyIndex.remove(hashEntry(image.getLong(offset)), offset);
         }
         long entry = computeFingerprint(idHigh, idLow) ^ attributes;
         image.putLong(offset, entry);
         image.putInt(ring + RootLayout.NEXT_USED_ID_OFFSET, offset + Long.BYTES);
-        setCountField(ring, getFlags(ring) | (storedCount + 1 == 2 * CAPACITY ? CAPACITY : storedCount + 1));
+        setCountField(ring, getFlags(ring) | RingCounts.increment(storedCount, departure.rules));
         historyIndex.add(hashEntry(entry), offset);
     }
 
@@ -248,7 +254,7 @@ final class UsedIds {
     }
 
     private int getRingCount(int ring) {
-        return Math.min(getStoredCount(ring), CAPACITY);
+        return RingCounts.getEntryCount(getStoredCount(ring));
     }
 
     private int getStoredCount(int ring) {

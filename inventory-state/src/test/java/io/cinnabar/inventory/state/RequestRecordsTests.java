@@ -2,6 +2,7 @@ package io.cinnabar.inventory.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.engine.deduplication.IdOrigin;
 import io.cinnabar.protocol.inventory.Limits;
 import java.util.List;
@@ -10,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 class RequestRecordsTests extends StoredDepartureTestBase {
     @Test
-    void fullRingOverwritesItsOldestRecordsAndNoBookingId() {
+    void fullRingOfVersionSevenOverwritesItsOldestRecordsAndNoBookingId() {
+        departure.rules = Rules.forVersion(FormatVersion.V7);
         int evictedCount = Limits.MAX_USED_IDS + 1000;
         int addedCount = evictedCount + Limits.MAX_USED_IDS;
         departure.usedIds.add(0, 0, 0);
@@ -25,6 +27,22 @@ class RequestRecordsTests extends StoredDepartureTestBase {
                 .isEmpty();
         assertThat(departure.usedIds.findOtherKeyCount(0, 0)).isZero();
         assertThat(departure.usedIds.findOtherKeyCount(0, evictedCount)).isEqualTo(UsedIds.NOT_FOUND);
+    }
+
+    @Test
+    void fullRingGrowsFromVersionEight() {
+        int formerCount = Limits.MAX_USED_IDS + 1001;
+        departure.rules = Rules.forVersion(FormatVersion.V7);
+        IntStream.range(0, formerCount).forEach(id -> departure.requests.addRecord(0, id, IdOrigin.UNKNOWN, id, true));
+        departure.rules = Rules.forVersion(FormatVersion.V8);
+
+        IntStream.range(formerCount, formerCount + 1000)
+                .forEach(id -> departure.requests.addRecord(0, id, IdOrigin.CHOSEN, id, true));
+
+        assertThat(IntStream.range(1001, formerCount + 1000)
+                        .filter(id -> departure.requests.findUse(0, id, IdOrigin.CHOSEN, id) != KeyUse.SAME_REQUEST)
+                        .limit(10))
+                .isEmpty();
     }
 
     @Test

@@ -81,9 +81,13 @@ public sealed interface InventoryEvent {
             return expiryTime != 0;
         }
 
-        /** Returns a reference with the departures of the lines after the event, or before it if none remain. */
+        /**
+         * Returns a reference with the departures of the lines after the event, or before it if none remain. An event of one
+         * departure may omit others, so its reference is marked as incomplete, like one that is built from an id.
+         */
         public BookingReference getReference() {
             Map<Long, Integer> coachMasks = new HashMap<>();
+            int addedMask = type.isPerDeparture() ? Parts.ALL_COACHES : 0;
             for (Line line : linesAfter.isEmpty() ? linesBefore : linesAfter) {
                 coachMasks.merge(
                         line.definition.segmentKey(),
@@ -91,7 +95,8 @@ public sealed interface InventoryEvent {
                         (first, second) -> first | second);
             }
             List<BookingReference.Key> keys = new ArrayList<>();
-            coachMasks.forEach((segmentKey, coachMask) -> keys.add(new BookingReference.Key(segmentKey, coachMask)));
+            coachMasks.forEach(
+                    (segmentKey, coachMask) -> keys.add(new BookingReference.Key(segmentKey, coachMask | addedMask)));
             return new BookingReference(id, keys);
         }
 

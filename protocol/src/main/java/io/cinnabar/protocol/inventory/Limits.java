@@ -52,8 +52,11 @@ public final class Limits {
     /** A departure that an operator retired stays in the list of departures for this long after its arrival. */
     public static final long RETIRED_DEPARTURE_RETENTION_MILLIS = 30L * 24 * 60 * 60 * 1000;
 
-    /** The ids of ended bookings that a departure remembers. */
+    /** The ids of ended bookings that a departure remembers up to format version 7. Later it overwrites none. */
     public static final int MAX_USED_IDS = 1 << 20;
+
+    /** A departure with this many records of opaque ids refuses new ones, and with half as many those of retailers. */
+    public static final int MAX_OPAQUE_ID_RECORDS = 1 << 26;
 
     /** How long a retired departure remembers the ids of its bookings, at least. */
     public static final long RETIRED_ID_RETENTION_MILLIS = Duration.ofDays(90).toMillis();

@@ -101,6 +101,8 @@ public final class Maintenance {
         memory.updatePartitions(memoryLimit, usage, state.getEngine()::listImageSpace, nowNanos);
         memory.update(memoryLimit.computeUtilization(usage), nowNanos);
         memory.updateOpaqueIdBudget(memoryLimit.computeOpaqueIdUtilization(usage));
+        memory.updateRetailerBudget(
+                memoryLimit.createRetailerBudget(state.getEngine().getRetailerBytes()));
         long maxUndoBytes = memoryLimit.computeMaxUndoBytes(usage);
         state.limitUndoBytes(usage, maxUndoBytes);
         boolean isPurgeOverdue = purges.isOverdue(logTime);

@@ -82,12 +82,16 @@ public final class MemoryMonitor {
 
     /** Returns the pressure on the commands of one retailer. Each replica decides alone. Thread-safe. */
     public MemoryPressure getRetailerPressure(String callerName) {
-        double utilization = retailerBudget.computeUtilization(
-                CallerNames.hashTokenName(callerName.getBytes(StandardCharsets.US_ASCII)));
-        if (utilization < 1) {
-            return MemoryPressure.NONE;
+        long nameHash = CallerNames.hashTokenName(callerName.getBytes(StandardCharsets.US_ASCII));
+        double resultUtilization = retailerBudget.computeUtilization(nameHash);
+        double idUtilization = retailerBudget.computeUtilization(RetailerBudget.getIdRecordAccount(nameHash));
+        if (Math.max(resultUtilization, idUtilization / 2) >= EXHAUSTED_RETAILER_UTILIZATION) {
+            return MemoryPressure.EXHAUSTED;
         }
-        return utilization < EXHAUSTED_RETAILER_UTILIZATION ? MemoryPressure.FULL : MemoryPressure.EXHAUSTED;
+        if (resultUtilization >= 1) {
+            return MemoryPressure.FULL;
+        }
+        return idUtilization >= 1 ? MemoryPressure.OPAQUE_IDS_FULL : MemoryPressure.NONE;
     }
 
     void updateRetailerBudget(RetailerBudget budget) {

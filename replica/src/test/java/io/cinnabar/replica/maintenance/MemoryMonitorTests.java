@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.engine.deduplication.RetailerBudget;
 import io.cinnabar.engine.partition.ImageSpace;
 import io.cinnabar.engine.partition.MemoryUsage;
 import io.cinnabar.engine.partition.Partition;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.Envelope;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MemoryMonitorTests implements PeerTransport {
@@ -41,6 +46,33 @@ class MemoryMonitorTests implements PeerTransport {
         assertThat(listPressures(List.of(), 1_000_000, 0)).containsOnly(MemoryPressure.FULL);
         monitor.updateOpaqueIdBudget(0.96);
         assertThat(listPressures(List.of(), 0, 0)).containsOnly(MemoryPressure.NONE);
+    }
+
+    @Test
+    void onlyTheRetailerThatExceedsItsShareIsRefused() {
+        List<String> callers = Stream.of("modest", "full", "exhausted", "opaque")
+                .map(name -> CallerNames.formatRetailer(name, 0))
+                .toList();
+        List<Long> hashes = callers.stream()
+                .map(caller -> CallerNames.hashTokenName(caller.getBytes(StandardCharsets.US_ASCII)))
+                .toList();
+
+        // The pool of 480 bytes has 100 left.
+        monitor.updateRetailerBudget(new MemoryLimit(4 * 480)
+                .createRetailerBudget(Map.of(
+                        hashes.get(0), 10L,
+                        hashes.get(1), 110L,
+                        hashes.get(2), 130L,
+                        RetailerBudget.getIdRecordAccount(hashes.get(3)), 130L)));
+
+        assertThat(callers)
+                .map(monitor::getRetailerPressure)
+                .containsExactly(
+                        MemoryPressure.NONE,
+                        MemoryPressure.FULL,
+                        MemoryPressure.EXHAUSTED,
+                        MemoryPressure.OPAQUE_IDS_FULL);
+        assertThat(monitor.getPressure()).isEqualTo(MemoryPressure.NONE);
     }
 
     @Test

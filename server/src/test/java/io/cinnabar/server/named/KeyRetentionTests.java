@@ -81,6 +81,17 @@ class KeyRetentionTests extends NamedInventoryTestBase {
     }
 
     @Test
+    void aRejectedSaleIsNotAcceptedAfterItsResultIsGone() {
+        operate(new Command.SetSalesOpen(DEPARTURE, false));
+        assertThat(buy(first, key, createLine("1")).rejection().cause()).isEqualTo(Cause.SALES_CLOSED);
+        operate(new Command.SetSalesOpen(DEPARTURE, true));
+
+        advanceTime(Duration.ofDays(31));
+
+        assertThatThrownBy(() -> buy(second, key, createLine("1"))).hasMessageContaining("REQUEST_ID_REUSED");
+    }
+
+    @Test
     void aLateRetryWithoutAVersionDeletesNothing() {
         BookingReference reference = parseReference(buy(createLine("1"), createLine("1")));
         Command.Cancel cancellation = new Command.Cancel(reference, Command.ANY_VERSION, Set.of(0));
