@@ -43,5 +43,6 @@ base that is about to become the oldest is, before its predecessor is deleted.
 
 | Not built | Why |
 |---|---|
-| Tombstones in place of `--old-disks-erased` | A disk that can take a tombstone can be erased, and the dangerous one can take neither. |
+| Tombstones in place of `--old-disks-erased` | A disk that is out of reach can take none. They [exist beside it](bugs/returning-cluster-sells-again.md). |
+| A lease on the replicas' log | It needs a bound in bytes, or a stopped archiver would fill their disks, and `log-retention-bytes` is that bound already. |
 | A base at the finalization of an upgrade | It would let a release drop old rules, but they are kept for old data directories anyway. |

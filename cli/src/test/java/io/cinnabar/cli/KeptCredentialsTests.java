@@ -1,21 +1,27 @@
 package io.cinnabar.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.cli.server.StartCommand;
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.localcluster.Directories;
 import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.localcluster.LocalCluster;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.security.CredentialIssuer;
+import io.cinnabar.transport.RemovedReplicaException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** The guards of {@code restore --keep-credentials}. The replicas' directories were moved to their machines. */
@@ -40,9 +46,7 @@ class KeptCredentialsTests {
         Path former = copyOriginal("running");
         Files.delete(former.resolve("client.properties"));
 
-        try (Server _ = CommandLine.populateCommand(
-                        new StartCommand(), directory.resolve("machine-2").toString(), "--workers", "1")
-                .startServer()) {
+        try (Server _ = startServer(directory.resolve("machine-2"))) {
             assertThat(restore("refused", former).assertExitCode(1).err()).contains("still answer");
         }
     }
@@ -88,17 +92,52 @@ class KeptCredentialsTests {
                 .noneMatch(token -> token.name().equals("sell"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returningReplicaIsRetiredForGood(boolean isPeerAddressReused) throws IOException {
+        String name = "retiring-" + isPeerAddressReused;
+        Path former = copyOriginal(name);
+        Path returning = directory.resolve(name + "-machine");
+        Directories.copy(directory.resolve("machine-2"), returning);
+        ReplicaAddress address = isPeerAddressReused
+                ? CredentialIssuer.open(former).getConfiguration().getAddress(1)
+                : EmbeddedCluster.findFreeAddresses(1).getFirst();
+        restore(name + "-restored", former, address).assertExitCode(0);
+        Path restored = directory.resolve(name + "-restored/replica-1");
+        if (isPeerAddressReused) {
+            Files.delete(restored.resolve("security/former-addresses"));
+        }
+
+        try (Server successor = startServer(restored);
+                Server predecessor = startServer(returning)) {
+            assertThat(predecessor.getFailure())
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .isInstanceOf(RemovedReplicaException.class);
+            assertThat(successor.getFailure()).isNotDone();
+        }
+        assertThatThrownBy(() -> startServer(returning)).hasMessageContaining("a restored cluster has taken over");
+    }
+
+    private static Server startServer(Path replicaDirectory) throws IOException {
+        return CommandLine.populateCommand(new StartCommand(), replicaDirectory.toString(), "--workers", "1")
+                .startServer();
+    }
+
     private static Path copyOriginal(String name) {
         Directories.copy(directory.resolve("original"), directory.resolve(name));
         return directory.resolve(name);
     }
 
     private static Invocation restore(String name, Path former) {
+        return restore(name, former, EmbeddedCluster.findFreeAddresses(1).getFirst());
+    }
+
+    private static Invocation restore(String name, Path former, ReplicaAddress address) {
         return Invocation.run(
                 "restore",
                 directory.resolve(name).toString(),
                 "--replicas",
-                EmbeddedCluster.findFreeAddresses(1).getFirst().toString(),
+                address.toString(),
                 "--from",
                 directory.resolve("backup").toString(),
                 "--keep-credentials",

@@ -27,6 +27,7 @@ import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.ResidentMemory;
 import io.cinnabar.server.runtime.SpaceReclaimer;
 import io.cinnabar.server.runtime.StatePrefaulter;
+import io.cinnabar.server.security.RetirementMarker;
 import io.cinnabar.server.security.TlsMarker;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
@@ -88,6 +89,8 @@ public final class ReaderServer extends AbstractServer {
 
             security = ServerSecurity.load(configuration.securityDirectory(), configuration.cluster(), readerId, 0);
             closeActions.add(security::close);
+            RetirementMarker.watchPeers(
+                    configuration.dataDirectory(), security, cause -> onTaskFailure(Thread.currentThread(), cause));
             if (security.isTlsEnabled()) {
                 FullDiskRetry.runUntilSpace(() -> TlsMarker.createIfAbsent(fileSystem));
             } else if (!ServerSecurity.isLoopback(address.host())) {

@@ -31,6 +31,7 @@ import io.cinnabar.server.runtime.ResidentMemory;
 import io.cinnabar.server.runtime.SpaceReclaimer;
 import io.cinnabar.server.runtime.StatePrefaulter;
 import io.cinnabar.server.runtime.UnreadableFileRepair;
+import io.cinnabar.server.security.RetirementMarker;
 import io.cinnabar.server.security.TlsMarker;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.DiskFileSystem;
@@ -113,6 +114,8 @@ public final class Server extends AbstractServer {
             security = ServerSecurity.load(
                     configuration.securityDirectory(), configuration.cluster(), replicaId, configuration.generation());
             closeActions.add(security::close);
+            RetirementMarker.watchPeers(
+                    configuration.dataDirectory(), security, cause -> onTaskFailure(Thread.currentThread(), cause));
             listenAddress =
                     ListenAddresses.chooseAddress(configuration, security.isTlsEnabled(), ServerSecurity::isLoopback);
             NettyPeerTransport transport = createTransport();

@@ -4,7 +4,7 @@ package io.cinnabar.transport;
 public final class RemovedReplicaException extends IllegalStateException {
     private static final long serialVersionUID = 1;
 
-    RemovedReplicaException(String message) {
+    public RemovedReplicaException(String message) {
         super(message);
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.cli.server;
 
 import io.cinnabar.client.SettingsFiles;
+import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.config.ClusterFormatter;
@@ -60,9 +61,6 @@ record FormerCluster(Path directory) {
      * show which of them are a quorum. Other disks are out of reach.
      */
     void requireErasedDisks() throws IOException {
-        Set<ReplicaAddress> addresses =
-                new LinkedHashSet<>(ClusterFile.read(directory).addresses());
-        addresses.addAll(ReaderDirectories.listReaders(directory).values());
         List<Path> dataDirectories = new ArrayList<>();
         try (Stream<Path> paths = Files.list(directory)) {
             for (Path path : paths.sorted().toList()) {
@@ -72,12 +70,20 @@ record FormerCluster(Path directory) {
                 }
             }
         }
-        List<ReplicaAddress> answeringAddresses = new ReplicaProbe(directory).listAnsweringAddresses(addresses);
+        List<ReplicaAddress> answeringAddresses = new ReplicaProbe(directory).listAnsweringAddresses(listAddresses());
         if (!answeringAddresses.isEmpty() || !dataDirectories.isEmpty()) {
             throw new IllegalStateException(
                     "former replicas still answer at addresses=%s, or have data in directories=%s, and could sell the same seats: stop them and erase their data"
                             .formatted(answeringAddresses, dataDirectories));
         }
+    }
+
+    /** Returns a new set with the addresses of the replicas and readers. */
+    Set<ReplicaAddress> listAddresses() throws IOException {
+        ClusterConfiguration cluster = ClusterFile.read(directory);
+        Set<ReplicaAddress> addresses = new LinkedHashSet<>(cluster.addresses());
+        addresses.addAll(ReaderDirectories.listReaders(directory).values());
+        return addresses;
     }
 
     private static Path resolveDataDirectory(Path replicaDirectory) throws IOException {

@@ -12,6 +12,7 @@ import io.cinnabar.server.config.ClusterSuccession;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.log.LogReset;
+import io.cinnabar.transport.security.Predecessors;
 import io.cinnabar.transport.security.PrivateFiles;
 import io.cinnabar.transport.security.ServerSecurity;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -169,8 +171,18 @@ public final class RestoreCommand extends FormatCommand {
     }
 
     private void writeInitialState(int replicaId, FileSystem dataDirectory) throws IOException {
-        if (formerDirectory != null && replicaId == 1) {
-            CredentialIssuer.open(directory).adoptCredentials(formerDirectory);
+        if (replicaId == 1) {
+            ClusterSuccession.writeAncestors(directory, ancestorIds);
+            if (formerDirectory != null) {
+                CredentialIssuer.open(directory).adoptCredentials(formerDirectory);
+            }
+        }
+        if (formerDirectory != null) {
+            Set<ReplicaAddress> formerAddresses = new FormerCluster(formerDirectory).listAddresses();
+            // A former replica that dials these meets the new certificates by itself.
+            addresses.stream().map(ReplicaAddress::parse).forEach(formerAddresses::remove);
+            Predecessors.writeAddresses(
+                    CredentialIssuer.resolveSecurityDirectory(directory, replicaId), formerAddresses);
         }
         if (dropsTokens) {
             CredentialIssuer.markRestoredReplica(directory, replicaId);
@@ -181,11 +193,8 @@ public final class RestoreCommand extends FormatCommand {
             ChangeFeed.format(dataDirectory, header.point());
         }
         // No replica can start before this, and a restore that fails earlier leaves the former directory usable.
-        if (replicaId == addresses.size()) {
-            ClusterSuccession.writeAncestors(directory, ancestorIds);
-            if (formerDirectory != null) {
-                ClusterSuccession.writeSuccessor(formerDirectory, directory);
-            }
+        if (formerDirectory != null && replicaId == addresses.size()) {
+            ClusterSuccession.writeSuccessor(formerDirectory, directory);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.server.security;
 
 import io.cinnabar.transport.security.Credential;
+import io.cinnabar.transport.security.Predecessors;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -12,7 +13,9 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -52,21 +55,24 @@ record CertificateAuthority(Credential credential) {
         return new CertificateAuthority(new Credential(keys.getPrivate(), sign(builder, keys.getPrivate())));
     }
 
-    /** Issues a certificate whose {@code host} only serves HTTPS clients that check host names. */
-    Credential issueCertificate(X500Principal subject, String host) throws GeneralSecurityException, IOException {
+    /** Issues a certificate whose {@code host} only serves HTTPS clients that check host names. It retires the replicas of {@code ancestorIds}. */
+    Credential issueCertificate(X500Principal subject, String host, List<UUID> ancestorIds)
+            throws GeneralSecurityException, IOException {
         KeyPair keys = generateKeys();
         X509Certificate issuer = credential.certificate();
         String name = host.startsWith("[") ? host.substring(1, host.length() - 1) : host;
         int nameType = IPAddress.isValid(name) ? GeneralName.iPAddress : GeneralName.dNSName;
+        List<GeneralName> names = new ArrayList<>(List.of(new GeneralName(nameType, name), SHARED_NAME));
+        ancestorIds.forEach(
+                id -> names.add(new GeneralName(GeneralName.uniformResourceIdentifier, Predecessors.formatName(id))));
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder builder = beginCertificate(
                         issuer.getSubjectX500Principal(), subject, keys, REPLICA_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(new GeneralName[] {
-                    new GeneralName(nameType, name), SHARED_NAME
-                }))
+                .addExtension(
+                        Extension.subjectAlternativeName, false, new GeneralNames(names.toArray(GeneralName[]::new)))
                 .addExtension(
                         Extension.authorityKeyIdentifier,
                         false,

@@ -7,8 +7,10 @@ import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.config.ClusterLock;
+import io.cinnabar.server.config.ClusterSuccession;
 import io.cinnabar.server.config.Generations;
 import io.cinnabar.server.config.ReaderDirectories;
+import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.transport.security.Credential;
 import io.cinnabar.transport.security.FormerTokensMarker;
 import io.cinnabar.transport.security.PrivateFiles;
@@ -59,6 +61,9 @@ public final class CredentialIssuer {
     /** An empty file in the authority's directory, if the cluster, or that of its backup, may have run without TLS. */
     private static final String PLAIN_CLUSTER_MARKER = "ran-without-tls";
 
+    /** An empty file in the authority's directory, until a new CA has issued everything. A repetition starts again. */
+    private static final String PENDING_MARKER = "pending";
+
     private static final int TOKEN_BYTES = 32;
 
     private final Path clusterDirectory;
@@ -100,7 +105,8 @@ public final class CredentialIssuer {
     }
 
     public boolean hasAuthority() {
-        return Files.exists(authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL));
+        return Files.exists(authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL))
+                && Files.notExists(authorityDirectory.resolve(PENDING_MARKER));
     }
 
     /** Throws if a new replica at {@code address} needs a certificate that this directory cannot issue. */
@@ -165,9 +171,11 @@ public final class CredentialIssuer {
     /** Generates the CA, a certificate for each replica, and a token for each role but retail, named after it. */
     private void createAuthority(boolean mayFollowPlainCluster) throws IOException {
         Path authorityFile = authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL);
-        if (Files.exists(authorityFile)) {
+        Path pendingMarker = authorityDirectory.resolve(PENDING_MARKER);
+        if (hasAuthority()) {
             throw new FileAlreadyExistsException(authorityFile.toString(), null, "the cluster already has a CA");
         }
+        PrivateFiles.writeFile(pendingMarker, "");
         if (mayFollowPlainCluster) {
             markPlainCluster();
         }
@@ -190,6 +198,9 @@ public final class CredentialIssuer {
         for (Role role : EnumSet.range(Role.READ, Role.ADMIN)) {
             issueToken(role.name().toLowerCase(Locale.ROOT), role);
         }
+        FileSystem authorityFiles = PrivateFiles.openDirectory(authorityDirectory);
+        authorityFiles.delete(PENDING_MARKER);
+        authorityFiles.syncDirectory();
     }
 
     /** Writes the replica's whole security directory, with a new key and certificate, and returns the directory. */
@@ -209,7 +220,8 @@ public final class CredentialIssuer {
         Path authorityFile = authorityDirectory.resolve(SecurityFiles.AUTHORITY_CREDENTIAL);
         try {
             Credential authority = Credential.parse(SettingsFiles.readText(authorityFile));
-            Credential replica = new CertificateAuthority(authority).issueCertificate(subject, host);
+            Credential replica = new CertificateAuthority(authority)
+                    .issueCertificate(subject, host, ClusterSuccession.readAncestors(clusterDirectory));
             PrivateFiles.writeFile(directory.resolve(SecurityFiles.CA_CERTIFICATE), authority.encodeCertificate());
             PrivateFiles.writeFile(directory.resolve(SecurityFiles.TOKENS), TokenEntry.formatFile(listTokens()));
             PrivateFiles.writeFile(directory.resolve(SecurityFiles.REPLICA_CREDENTIAL), replica.encode());

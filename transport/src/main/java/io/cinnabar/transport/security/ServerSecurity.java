@@ -58,6 +58,9 @@ public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSec
         return false;
     }
 
+    /** Calls {@code listener} once, when a peer's certificate shows that its cluster has replaced this one; see {@link Predecessors}. */
+    default void setRetirementListener(Runnable listener) {}
+
     /** Returns this machine's generation. Its certificate may name a later one. */
     long getGeneration();
 

@@ -1,19 +1,23 @@
 package io.cinnabar.transport.security;
 
+import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +30,8 @@ final class TlsSecurity implements ServerSecurity {
     private final long generation;
     private final Reloadable<TlsContexts> contexts;
     private final Reloadable<Authenticator> authenticator;
+    private final CompletableFuture<Boolean> isRetired = new CompletableFuture<>();
+    private final @Nullable Predecessors predecessors;
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("security-reload").daemon().factory());
 
@@ -42,6 +48,12 @@ final class TlsSecurity implements ServerSecurity {
         this.authenticator = new Reloadable<>(
                 List.of(directory.resolve(SecurityFiles.TOKENS)),
                 texts -> Authenticator.create(TokenEntry.parseFile(texts.getFirst()), rates));
+        List<ReplicaAddress> formerAddresses = Predecessors.readAddresses(directory);
+        this.predecessors = formerAddresses.isEmpty()
+                ? null
+                : new Predecessors(
+                        formerAddresses,
+                        channel -> contexts.getValue().forDialledPeers().newHandler(channel.alloc()));
     }
 
     static ServerSecurity start(Path directory, ReplicaSubject subject) throws IOException {
@@ -85,7 +97,19 @@ final class TlsSecurity implements ServerSecurity {
     @Override
     public void securePeerChannel(Channel channel, boolean isDialled) {
         TlsContexts current = contexts.getValue();
-        addHandler(channel, isDialled ? current.forDialledPeers() : current.forAcceptedPeers());
+        SslHandler handler = addHandler(channel, isDialled ? current.forDialledPeers() : current.forAcceptedPeers());
+        var _ = handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()
+                    && handler.engine().getSession().getPeerCertificates()[0] instanceof X509Certificate certificate
+                    && Predecessors.isReplacedBy(clusterId, certificate)) {
+                isRetired.complete(true);
+            }
+        });
+    }
+
+    @Override
+    public void setRetirementListener(Runnable listener) {
+        var _ = isRetired.thenRun(listener);
     }
 
     @Override
@@ -106,6 +130,9 @@ final class TlsSecurity implements ServerSecurity {
     @Override
     public void close() {
         reloader.shutdownNow();
+        if (predecessors != null) {
+            predecessors.close();
+        }
     }
 
     private void warnOfExpiry() {
@@ -120,7 +147,9 @@ final class TlsSecurity implements ServerSecurity {
         authenticator.reloadIfChanged();
     }
 
-    private static void addHandler(Channel channel, SslContext context) {
-        channel.pipeline().addLast(context.newHandler(channel.alloc()));
+    private static SslHandler addHandler(Channel channel, SslContext context) {
+        SslHandler handler = context.newHandler(channel.alloc());
+        channel.pipeline().addLast(handler);
+        return handler;
     }
 }
