@@ -23,6 +23,7 @@ final class SeatCancellation {
     private final Workspace workspace;
     private final BookingDraft booking;
     private final Line keptLine = new Line();
+    private final ByteWriter definition = new ByteWriter();
 
     SeatCancellation(Workspace workspace) {
         this.workspace = workspace;
@@ -56,12 +57,16 @@ final class SeatCancellation {
 
     private List<Ticket> listTickets(int lineNumber) {
         Line line = booking.getLine(lineNumber);
-        ByteWriter definition = new ByteWriter(1024);
+        definition.truncate(0);
         workspace.departures.getHeader(line.keyIndex).writeDefinition(definition);
         List<Ticket> tickets = new ArrayList<>(
                 Collections.nCopies(line.getWithoutSeatCount(), new Ticket(new LineSeat(lineNumber), (char) 0)));
         DefinitionCodec.describeLine(
-                        new ByteReader(definition.finish()), lineNumber, line.fromStop, line.toStop, line.listSeats())
+                        new ByteReader(definition.getArray(), 0, definition.getLength()),
+                        lineNumber,
+                        line.fromStop,
+                        line.toStop,
+                        line.listSeats())
                 .seats()
                 .forEach(labels -> tickets.add(new Ticket(
                         new LineSeat(lineNumber, labels.coach(), labels.seat()), line.seats[tickets.size()])));

@@ -58,6 +58,7 @@ final class ClientConnection extends FramedConnection {
     private final boolean exceedsConnectionLimit;
     private final long acceptNanos = System.nanoTime();
     private final RefusalTimer refusals = new RefusalTimer(System::nanoTime);
+    private final StartedScans scans = new StartedScans();
     private @Nullable Session session;
     private MemberList announcedMembers = MemberList.EMPTY;
     private boolean acceptsLoad;
@@ -85,6 +86,7 @@ final class ClientConnection extends FramedConnection {
         this.supervisor = supervisor;
         this.validator = validator;
         this.exceedsConnectionLimit = exceedsConnectionLimit;
+        whenClosed(() -> scans.endScans(context.handler()));
     }
 
     @Override
@@ -283,6 +285,9 @@ final class ClientConnection extends FramedConnection {
         if (invalidRequests.isEmpty()) {
             Response response = beginResponse(frameId, isCommand, count, envelopes.length);
             response.skippedCount = skippedCount;
+            if (!isCommand) {
+                scans.recordReads(envelopes);
+            }
             context.handler()
                     .submit(new RequestBatch(
                             isCommand,

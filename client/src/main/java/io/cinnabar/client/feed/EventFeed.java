@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.named.OperationSubmitter;
+import io.cinnabar.client.named.TaskLimiter;
 import io.cinnabar.protocol.events.EventCursor;
 import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.protocol.events.EventRead.Kind;

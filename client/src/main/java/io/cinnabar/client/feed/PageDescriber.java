@@ -1,5 +1,6 @@
 package io.cinnabar.client.feed;
 
+import io.cinnabar.client.named.TaskLimiter;
 import io.cinnabar.protocol.events.EventCursor;
 import io.cinnabar.protocol.inventory.DefinitionKey;
 import io.cinnabar.protocol.inventory.InventoryEvent;

@@ -67,7 +67,11 @@ public final class DepartureLister {
             throw new IllegalArgumentException("maxCount=%d is below 1".formatted(maxCount));
         }
         List<DepartureSummary> found = new ArrayList<>();
-        return visitRows(filter, cursor, Math.min(maxCount, MAX_CONSISTENT_ROW_COUNT), found::add)
+        return visitRows(
+                        filter,
+                        cursor,
+                        Math.min(maxCount, MAX_CONSISTENT_ROW_COUNT),
+                        row -> found.add(row.withoutDefinition()))
                 .thenCompose(nextCursor -> (found.size() <= 1
                                 ? completedFuture(found)
                                 : readSummaries(

@@ -27,6 +27,9 @@ record DepartureView(
     /** Bounds the memory of a plan. */
     static final int MAX_BOOKING_COUNT = 32_768;
 
+    /** A booking can have 32 lines, and a report names each twice. */
+    private static final int MAX_LINE_COUNT = 2 * MAX_BOOKING_COUNT;
+
     /** Fails with {@link UnresolvedNameException} if the departure does not exist. */
     static CompletableFuture<DepartureView> read(OperationSubmitter submitter, DepartureId id) {
         return submitter
@@ -75,9 +78,14 @@ record DepartureView(
                                     .allMatch(
                                             booking -> booking.lines().get(0).definitionHash() == resolver.getHash()));
                     bookings.addAll(result.getValue().bookings());
-                    if (bookings.size() > MAX_BOOKING_COUNT) {
-                        throw new IllegalArgumentException("departure=%s has more than maxBookingCount=%d"
-                                .formatted(summary.id(), MAX_BOOKING_COUNT));
+                    if (bookings.size() > MAX_BOOKING_COUNT
+                            || bookings.stream()
+                                            .mapToInt(booking -> booking.lines().size())
+                                            .sum()
+                                    > MAX_LINE_COUNT) {
+                        throw new IllegalArgumentException(
+                                "departure=%s has more than maxBookingCount=%d or maxLineCount=%d"
+                                        .formatted(summary.id(), MAX_BOOKING_COUNT, MAX_LINE_COUNT));
                     }
                     BookingId nextCursor = result.getValue().nextCursor();
                     return nextCursor == null ? completedFuture(bookings) : readBookings(nextCursor, bookings);

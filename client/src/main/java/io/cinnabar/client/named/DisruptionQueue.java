@@ -1,9 +1,5 @@
 package io.cinnabar.client.named;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -17,39 +13,10 @@ final class DisruptionQueue {
     static final int MAX_RUNNING_COUNT = 4;
     static final int MAX_WAITING_COUNT = 16 * 1024;
 
-    private final Queue<CompletableFuture<Boolean>> waitingPermits = new ArrayDeque<>();
-    private int runningCount;
+    private final TaskLimiter runs = new TaskLimiter(MAX_RUNNING_COUNT, MAX_WAITING_COUNT, "moves and swaps");
 
     /** Calls {@code run} at once, or later on {@code executor}. Fails with {@link RejectedExecutionException} if the queue is full. */
     <T> CompletableFuture<T> submitRun(Executor executor, Supplier<CompletableFuture<T>> run) {
-        CompletableFuture<Boolean> permit = new CompletableFuture<>();
-        boolean isWaiting;
-        synchronized (this) {
-            if (waitingPermits.size() == MAX_WAITING_COUNT) {
-                return CompletableFuture.failedFuture(new RejectedExecutionException(
-                        "waitingCount=%d moves and swaps are queued".formatted(MAX_WAITING_COUNT)));
-            }
-            isWaiting = runningCount == MAX_RUNNING_COUNT;
-            if (isWaiting) {
-                waitingPermits.add(permit);
-            } else {
-                runningCount++;
-            }
-        }
-        CompletableFuture<T> result = isWaiting
-                ? permit.thenComposeAsync(unused -> run.get(), executor)
-                : completedFuture(true).thenCompose(unused -> run.get());
-        return result.whenComplete((value, failure) -> releasePermit());
-    }
-
-    private void releasePermit() {
-        CompletableFuture<Boolean> next;
-        synchronized (this) {
-            next = waitingPermits.poll();
-            runningCount -= next == null ? 1 : 0;
-        }
-        if (next != null) {
-            next.complete(true);
-        }
+        return runs.runTask(run, executor);
     }
 }

@@ -30,6 +30,10 @@ public record DepartureSummary(
                         encodedDefinition.array(), encodedDefinition.arrayOffset(), encodedDefinition.limit()));
     }
 
+    public DepartureSummary withoutDefinition() {
+        return new DepartureSummary(id, state, salesOpen, hasBookings, hasBlockedSeats, arrivalTime, null);
+    }
+
     /** If {@code hasDefinition}, {@code reader} must end with the row. */
     static DepartureSummary read(ByteReader reader, boolean hasDefinition) {
         DepartureState state = DepartureState.read(reader);

@@ -1,9 +1,13 @@
 package io.cinnabar.api.endpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.client.CinnabarClient;
+import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.ScanPage;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingScan;
@@ -21,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -55,13 +60,7 @@ class ReadBoundsTests {
         api = cluster.connect(1, null);
         client = cluster.connectBinary("client.properties");
         DepartureId departure = new DepartureId("large", LocalDate.parse(ApiClient.DATE));
-        List<Stop> stops = IntStream.rangeClosed(0, LEG_COUNT)
-                .mapToObj(index -> new Stop("S" + index, ""))
-                .toList();
-        List<Coach> coaches = IntStream.range(0, 32)
-                .mapToObj(index -> Coach.createNumbered("C" + index, "standard", SEAT_COUNT / 32))
-                .toList();
-        client.submit(new Command.LoadDeparture(new DepartureDefinition(departure, stops, coaches)))
+        client.submit(new Command.LoadDeparture(createDefinition(departure, LEG_COUNT)))
                 .join();
         for (int leg = 0; leg < LEG_COUNT; leg++) {
             int fromStop = leg;
@@ -128,6 +127,42 @@ class ReadBoundsTests {
     }
 
     @Test
+    void aScanEndsWithItsConnection() throws Exception {
+        try (CinnabarClient other = cluster.connectBinary("client.properties")) {
+            other.submit(new BookingScan(2, 0)).join();
+            waitForStatus(new BookingScan(2, 0), ScanPage.Status.MORE);
+        }
+
+        waitForStatus(new BookingScan(2, 1), ScanPage.Status.EXPIRED);
+    }
+
+    @Test
+    void aSwapRefusesADepartureWithMoreLinesThanItsPlanMayHold() {
+        DepartureId departure = new DepartureId("lines", LocalDate.parse(ApiClient.DATE));
+        DepartureDefinition definition = createDefinition(departure, 9);
+        client.submit(new Command.LoadDeparture(definition)).join();
+        IntStream.range(0, 9 * SEAT_COUNT / 32)
+                .mapToObj(number -> Collections.<LineRequest>nCopies(
+                        32, new LineRequest.BestAvailable(departure, number % 9, number % 9 + 1, 0, 1)))
+                .map(lines -> client.submit(new Command.Buy(BookingId.createRandom(), lines, new byte[0])))
+                .toList()
+                .forEach(sale -> sale.join().getValue());
+
+        CompletableFuture<?> swap = new NamedInventory(OperationSubmitter.forClient(client, Duration.ZERO), 1 << 20)
+                .getDisruptions()
+                .swapCoaches(departure, definition.coaches(), true);
+
+        try {
+            assertThatThrownBy(swap::join).hasMessageContaining("maxLineCount");
+        } finally {
+            client.submit(new Command.SetSalesOpen(departure, false)).join();
+            client.submit(new Command.RetireDeparture(departure, 9 * SEAT_COUNT / 32))
+                    .join()
+                    .getValue();
+        }
+    }
+
+    @Test
     void waitingConsumersReserveNoMemory() {
         try (HttpClient http = HttpClient.newHttpClient()) {
             HttpRequest request =
@@ -154,7 +189,22 @@ class ReadBoundsTests {
         api.get("/v1/events?since=" + Instant.now().plusSeconds(3600)).expectProblem(400, "invalid-request");
     }
 
+    /** Each read renews the scan's timeout. */
+    private static void waitForStatus(BookingScan read, ScanPage.Status expected) {
+        await().until(() -> client.submit(read).join().status() == expected);
+    }
+
     private static HttpRequest.Builder createRequest(String path) {
         return HttpRequest.newBuilder(api.getBaseUri().resolve(path)).version(HttpClient.Version.HTTP_1_1);
+    }
+
+    private static DepartureDefinition createDefinition(DepartureId departure, int legCount) {
+        List<Stop> stops = IntStream.rangeClosed(0, legCount)
+                .mapToObj(index -> new Stop("S" + index, ""))
+                .toList();
+        List<Coach> coaches = IntStream.range(0, 32)
+                .mapToObj(index -> Coach.createNumbered("C" + index, "standard", SEAT_COUNT / 32))
+                .toList();
+        return new DepartureDefinition(departure, stops, coaches);
     }
 }

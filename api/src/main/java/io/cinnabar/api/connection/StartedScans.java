@@ -1,0 +1,62 @@
+package io.cinnabar.api.connection;
+
+import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.Bytes;
+import io.cinnabar.protocol.Envelope;
+import io.cinnabar.protocol.Refusal;
+import io.cinnabar.protocol.ScanPage;
+import io.cinnabar.protocol.admin.ArchiveRead;
+import io.cinnabar.protocol.events.EventRead;
+import io.cinnabar.protocol.inventory.Opcode;
+import io.cinnabar.replica.request.RequestBatch;
+import io.cinnabar.replica.request.RequestHandler;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/** The snapshot scans that one connection has started last, so that they end with it. Confined to its event loop. */
+final class StartedScans {
+    /** Earlier ones have ended, or expire. */
+    private static final int MAX_COUNT = 8;
+
+    private static final RequestBatch.Callback IGNORING_CALLBACK = new RequestBatch.Callback() {
+        @Override
+        public void onResults(RequestBatch.Results results) {}
+
+        @Override
+        public void onRefused(Refusal refusal) {}
+    };
+
+    private final SequencedSet<ByteBuffer> endingReads = new LinkedHashSet<>();
+
+    /** Notes the scans that valid reads start. */
+    void recordReads(byte[] envelopes) {
+        for (int offset = 0, end; offset < envelopes.length; offset = end) {
+            end = offset + Envelope.getLength(envelopes, offset);
+            if (isSnapshotScan(envelopes, offset) && Bytes.getInt(envelopes, end - Integer.BYTES) == 0) {
+                byte[] read = Arrays.copyOfRange(envelopes, offset, end);
+                Bytes.putInt(read, read.length - Integer.BYTES, ScanPage.END_INDEX);
+                endingReads.addLast(ByteBuffer.wrap(read));
+                if (endingReads.size() > MAX_COUNT) {
+                    endingReads.removeFirst();
+                }
+            }
+        }
+    }
+
+    void endScans(RequestHandler handler) {
+        if (!endingReads.isEmpty()) {
+            ByteWriter envelopes = new ByteWriter();
+            endingReads.forEach(read -> envelopes.writeBytes(read.array()));
+            handler.submit(new RequestBatch(false, envelopes.finish(), endingReads.size(), IGNORING_CALLBACK));
+        }
+    }
+
+    private static boolean isSnapshotScan(byte[] envelopes, int offset) {
+        return !EventRead.isEventRead(envelopes, offset)
+                && Envelope.getSegmentKey(envelopes, offset, 0) != ArchiveRead.SEGMENT_KEY
+                && Opcode.fromCode(envelopes[Envelope.getReadBodyOffset(envelopes, offset)])
+                        .isSnapshotScan();
+    }
+}
