@@ -78,6 +78,22 @@ class LeaseTests {
     }
 
     @Test
+    void anEarlierScanYieldsBeforeALease() {
+        cluster.peersWithoutLeases.add(2);
+        source.scanSnapshot = source.openSnapshot();
+        cluster.commitCommands(300);
+        cluster.commitEntry(EntryType.SNAPSHOT, new SnapshotMarker(3, 8).encode());
+        long leaseIndex = cluster.entries.size();
+        cluster.runFor(100);
+
+        source.recovery.setMaxUndoBytes(source.getMemoryUsage().undoBytes() / 2);
+        cluster.runFor(1000);
+
+        assertThat(source.scanSnapshot.isClosed()).isTrue();
+        assertThat(source.recovery.getRetainIndex()).isEqualTo(leaseIndex + 1);
+    }
+
+    @Test
     void leaseRetainsUndoLogsInProportionToTheImages() {
         RecoverySettings base = cluster.settings;
         RecoverySettings settings = new RecoverySettings(

@@ -55,6 +55,10 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     final MemoryFileSystem disk;
     Recovery recovery;
     Engine engine;
+
+    /** Stands in for a client's scan. */
+    Snapshot scanSnapshot;
+
     boolean isPaused;
     boolean isDispatchPaused;
 
@@ -272,6 +276,17 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     @Override
     public Snapshot openSnapshot() {
         return engine.openSnapshot();
+    }
+
+    @Override
+    public boolean closeScanSnapshots(long maxIndex) {
+        boolean isAffected = scanSnapshot != null
+                && !scanSnapshot.isClosed()
+                && scanSnapshot.getPoint().index() <= maxIndex;
+        if (isAffected) {
+            scanSnapshot.close();
+        }
+        return isAffected;
     }
 
     @Override
