@@ -110,8 +110,11 @@ class SaleCommandTests {
         Path layouts = directory.resolve("layouts.csv");
         String rows =
                 "layout,class,seat_labels,compartment_size,properties\nnight,second,11..12 21..22,2,silence; UPPER_BED=12 22\nnight,second,31 32,,WHEELCHAIR=32\n";
-        for (String invalidRows :
-                List.of(rows.replace("22,2,", "22,3,"), rows.replace("=32", "=33"), rows.replace(";", ""))) {
+        for (String invalidRows : List.of(
+                rows.replace("22,2,", "22,3,"),
+                rows.replace("=32", "=33"),
+                rows.replace(";", ""),
+                rows.replace("31 32,,WHEELCHAIR=32", "A1; A2,,WHEELCHAIR=A1; A2"))) {
             Files.writeString(layouts, invalidRows);
             assertThat(run("swap-coaches 60@ N=night --layouts " + layouts)
                             .assertExitCode(1)

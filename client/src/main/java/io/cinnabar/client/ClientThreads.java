@@ -23,7 +23,9 @@ public final class ClientThreads implements AutoCloseable {
     private final EventLoopGroup eventLoops;
     private final long firstAffinitySeed = new SplittableRandom().nextLong();
     private final AtomicLong clientCount = new AtomicLong();
-    private final Map<Path, SslContext> tlsContexts = new ConcurrentHashMap<>();
+    /** By the content of the CA file, which an operator can replace. */
+    private final Map<String, SslContext> tlsContexts = new ConcurrentHashMap<>();
+
     private final Set<ClientDriver> clients = ConcurrentHashMap.newKeySet();
 
     private ClientThreads(int threadCount) {
@@ -59,17 +61,29 @@ public final class ClientThreads implements AutoCloseable {
     }
 
     SslContext getTlsContext(Path certificateAuthority) {
-        return tlsContexts.computeIfAbsent(certificateAuthority, ClientThreads::createTlsContext);
+        return tlsContexts.computeIfAbsent(
+                readPem(certificateAuthority), pem -> createTlsContext(certificateAuthority, pem));
     }
 
     /** Returns a context that trusts only the replicas of the cluster with this CA certificate. */
     public static SslContext createTlsContext(Path certificateAuthority) {
+        return createTlsContext(certificateAuthority, readPem(certificateAuthority));
+    }
+
+    private static String readPem(Path certificateAuthority) {
         try {
             // Netty's PEM reader refuses the trailing spaces that a copy from a terminal adds.
-            String pem = SettingsFiles.readText(certificateAuthority)
+            return SettingsFiles.readText(certificateAuthority)
                     .lines()
                     .map(String::strip)
                     .collect(Collectors.joining("\n"));
+        } catch (IOException | IllegalArgumentException failure) {
+            throw createAuthorityError(certificateAuthority, failure);
+        }
+    }
+
+    private static SslContext createTlsContext(Path certificateAuthority, String pem) {
+        try {
             // The CA signs only this cluster's replicas, so the host name adds nothing, and a replica is free to move.
             return SslContextBuilder.forClient()
                     .protocols("TLSv1.3")
@@ -77,8 +91,12 @@ public final class ClientThreads implements AutoCloseable {
                     .endpointIdentificationAlgorithm(null)
                     .build();
         } catch (IOException | IllegalArgumentException failure) {
-            throw new IllegalArgumentException(
-                    "cannot use certificateAuthority=%s: %s".formatted(certificateAuthority, failure), failure);
+            throw createAuthorityError(certificateAuthority, failure);
         }
+    }
+
+    private static IllegalArgumentException createAuthorityError(Path certificateAuthority, Exception failure) {
+        return new IllegalArgumentException(
+                "cannot use certificateAuthority=%s: %s".formatted(certificateAuthority, failure), failure);
     }
 }

@@ -208,7 +208,7 @@ paths:
   /v1/stations:
     get:
       operationId: listStations
-      summary: List the stations of all departures, by code
+      summary: List the stations of all departures, with a row for each code and name
       security: [{token: [read]}, {token: [retail]}]
       responses:
         '200':

@@ -60,7 +60,9 @@ final class LineOptions {
     @Option(names = "--quota", paramLabel = "NAME", description = "Also takes a ticket of this quota for each seat.")
     List<String> quotas;
 
-    @Option(names = "--without-seat", description = "Takes only --count tickets of the --quota.")
+    @Option(
+            names = "--without-seat",
+            description = "Takes only --count tickets of the --quota. An exchange then requires --count.")
     List<Boolean> withoutSeatFlags;
 
     @Option(names = "--require", paramLabel = "PROPERTY,...", description = "Seat properties, such as wheelchair.")
@@ -86,6 +88,15 @@ final class LineOptions {
 
     /** {@code departures} are the values of the command's last positional parameter. It must have arity 1, so that picocli reports each as a match of its own. */
     List<NamedLineRequest> createLines(List<DepartureId> departures) {
+        return createLines(departures, "1");
+    }
+
+    /** As {@link #createLines}, but {@code --without-seat} requires {@code --count}: a default of 1 would drop replaced tickets. */
+    List<NamedLineRequest> createExchangeLines(List<DepartureId> departures) {
+        return createLines(departures, null);
+    }
+
+    private List<NamedLineRequest> createLines(List<DepartureId> departures, @Nullable String defaultWithoutSeatCount) {
         List<Map<String, String>> flagsByLine = groupFlags();
         if (departures.isEmpty()) {
             if (!flagsByLine.getFirst().isEmpty()) {
@@ -103,8 +114,8 @@ final class LineOptions {
         for (DepartureId departure : departures) {
             Map<String, String> flags = flagsByLine.get(lines.size());
             String seats = flags.get("--seats");
-            boolean isWithoutSeat = flags.containsKey("--without-seat");
-            String count = flags.getOrDefault("--count", isWithoutSeat ? "1" : null);
+            boolean isWithoutSeat = Boolean.parseBoolean(flags.get("--without-seat"));
+            String count = flags.getOrDefault("--count", isWithoutSeat ? defaultWithoutSeatCount : null);
             try {
                 lines.add(new NamedLineRequest(
                                 departure.getTrain(),
@@ -132,8 +143,8 @@ final class LineOptions {
         return new SeatCriteria(
                 parseProperties(flags.get("--require")),
                 parseProperties(flags.get("--prefer")),
-                flags.containsKey("--whole-compartment"),
-                gender == null ? null : Gender.valueOf(gender.toUpperCase(Locale.ROOT)));
+                Boolean.parseBoolean(flags.get("--whole-compartment")),
+                gender == null ? null : Gender.valueOf(gender));
     }
 
     private static List<String> parseProperties(@Nullable String text) {
@@ -147,7 +158,7 @@ final class LineOptions {
     /** Follows the order of the arguments. Flags before the first departure belong to it. */
     private List<Map<String, String>> groupFlags() {
         List<Map<String, String>> flagsByLine = new ArrayList<>(List.of(new HashMap<>()));
-        Map<ArgSpec, Iterator<String>> remainingValues = new HashMap<>();
+        Map<ArgSpec, Iterator<?>> remainingValues = new HashMap<>();
         boolean hasDeparture = false;
         for (ArgSpec argument : commandSpec.commandLine().getParseResult().matchedArgs()) {
             if (argument == commandSpec.positionalParameters().getLast()) {
@@ -158,13 +169,10 @@ final class LineOptions {
             } else if (argument instanceof OptionSpec option
                     && ownSpec.findOption(option.longestName()) != null
                     && option.isMultiValue()) {
-                String value = option.arity().max() == 0
-                        ? "true"
-                        : remainingValues
-                                .computeIfAbsent(
-                                        option,
-                                        _ -> option.originalStringValues().iterator())
-                                .next();
+                String value = remainingValues
+                        .computeIfAbsent(option, _ -> option.<List<?>>getValue().iterator())
+                        .next()
+                        .toString();
                 if (flagsByLine.getLast().put(option.longestName(), value) != null) {
                     throw new ParameterException(
                             commandSpec.commandLine(),

@@ -6,14 +6,18 @@ import io.cinnabar.client.named.Disruptions;
 import io.cinnabar.client.named.NamedInventory;
 import io.cinnabar.client.named.NamedLine;
 import io.cinnabar.client.named.NamedResult;
+import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.client.named.ReaccommodationReport;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.timetable.load.ImportedFlags;
 import io.cinnabar.timetable.rollingstock.RollingStock;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +39,7 @@ public abstract class ReaccommodateCommand extends InventoryCommand {
     @Option(names = "--dry-run", description = "Shows what would happen, and changes nothing.")
     boolean isDryRun;
 
-    abstract CompletableFuture<NamedResult<ReaccommodationReport>> submit(Disruptions disruptions);
+    abstract CompletableFuture<NamedResult<ReaccommodationReport>> submit(Disruptions disruptions) throws IOException;
 
     @Override
     protected @Nullable String getRetryFlags() {
@@ -43,7 +47,7 @@ public abstract class ReaccommodateCommand extends InventoryCommand {
     }
 
     @Override
-    final int run(NamedInventory inventory) {
+    final int run(NamedInventory inventory) throws IOException {
         NamedResult<ReaccommodationReport> result =
                 submit(inventory.getDisruptions()).join();
         int exitCode = printResult(result, ReaccommodateCommand::printReport);
@@ -108,12 +112,20 @@ public abstract class ReaccommodateCommand extends InventoryCommand {
         @Option(
                 names = "--layouts",
                 paramLabel = "FILE",
-                description = "A UTF-8 CSV file of layouts, as for `cinnabar import`.")
+                description =
+                        "A UTF-8 CSV file of layouts, as for `cinnabar import`. Required if the import of the departure had one.")
         @Nullable
         Path layoutsFile;
 
         @Override
-        CompletableFuture<NamedResult<ReaccommodationReport>> submit(Disruptions disruptions) {
+        CompletableFuture<NamedResult<ReaccommodationReport>> submit(Disruptions disruptions) throws IOException {
+            if (layoutsFile == null
+                    && ImportedFlags.hasLayoutsFlag(
+                            OperationSubmitter.forClient(getClient(), Duration.ZERO), departure)) {
+                throw createUsageError(
+                        "departure=%s belongs to a feed that was imported with --layouts, which may replace the built-in layouts; pass --layouts"
+                                .formatted(departure));
+            }
             RollingStock stock = RollingStock.load(layoutsFile, null, StandardCharsets.UTF_8);
             return disruptions.swapCoaches(
                     departure,

@@ -142,7 +142,7 @@ public abstract class UpdateCommand extends InventoryCommand.Write {
 
         @Override
         Submission prepareSubmission(NamedInventory inventory) {
-            List<NamedLineRequest> lines = lineOptions.createLines(departures);
+            List<NamedLineRequest> lines = lineOptions.createExchangeLines(departures);
             return details -> inventory.exchange(
                     reference, expectedVersion, selectLines(lineNumbers), lines, details, getRequestId());
         }

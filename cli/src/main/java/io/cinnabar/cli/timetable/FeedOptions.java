@@ -92,6 +92,7 @@ public final class FeedOptions {
     /** Returns the feed without a schedule for closing and retiring its departures. */
     public Timetable readUnscheduledTimetable(Path feedPath, PrintWriter err) {
         Timetable timetable = readTimetable(feedPath, null, null);
+        timetable.requireDepartures();
         timetable.summary().warnings().forEach(warning -> err.println("warning: " + warning));
         return timetable;
     }

@@ -163,6 +163,7 @@ public final class ImportCommand extends ClientCommand {
         Timetable timetable = feedOptions.readTimetable(feedPath, closeBefore, retireAfter);
         timetable.summary().warnings().forEach(this::printWarning);
         if (isDryRun) {
+            timetable.requireDepartures();
             timetable.requireKnownCompositions(Set.of());
             timetable.listOverlaps().stream()
                     .map(pair -> pair.stream().map(Train::getBaseName).sorted().collect(Collectors.joining(" and ")))

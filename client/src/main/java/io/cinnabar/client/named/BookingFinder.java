@@ -4,11 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.Booking;
+import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -31,7 +34,7 @@ final class BookingFinder {
     /** Runs {@code request} with {@code reference}, and then with each reference to which a rejection forwards. */
     static <T> CompletableFuture<NamedResult<T>> followReference(
             BookingReference reference, Function<BookingReference, CompletableFuture<NamedResult<T>>> request) {
-        return followReference(reference, request, 0, 0);
+        return followReference(reference, request, new HashMap<>(), 0);
     }
 
     private CompletableFuture<NamedResult<Booking>> findBooking(BookingReference reference) {
@@ -77,10 +80,11 @@ final class BookingFinder {
         });
     }
 
+    /** An exchange for a hold follows two bookings, whose versions are unrelated. */
     private static <T> CompletableFuture<NamedResult<T>> followReference(
             BookingReference reference,
             Function<BookingReference, CompletableFuture<NamedResult<T>>> request,
-            int maxVersion,
+            Map<BookingId, Integer> maxVersions,
             int stalledHopCount) {
         return request.apply(reference).thenCompose(result -> {
             Rejection stale = result.rejection() != null && result.hasCause(Rejection.Cause.STALE_REFERENCE)
@@ -89,9 +93,10 @@ final class BookingFinder {
             if (stale == null || stale.currentReference() == null || stalledHopCount == MAX_STALLED_HOP_COUNT) {
                 return completedFuture(result);
             }
-            return stale.currentVersion() > maxVersion
-                    ? followReference(stale.currentReference(), request, stale.currentVersion(), 0)
-                    : followReference(stale.currentReference(), request, maxVersion, stalledHopCount + 1);
+            BookingReference next = stale.currentReference();
+            boolean isStalled = stale.currentVersion() <= maxVersions.getOrDefault(next.id(), 0);
+            maxVersions.merge(next.id(), stale.currentVersion(), Math::max);
+            return followReference(next, request, maxVersions, isStalled ? stalledHopCount + 1 : 0);
         });
     }
 }

@@ -173,8 +173,16 @@ final class CommandExecutor {
             List<NamedLineRequest> lines) {
         return request.finish(attempts)
                 .thenApply(stored -> stored.rejection() != null
-                        ? NamedResult.reject(nameAbsentDeparture(stored.rejection(), lines))
+                        ? NamedResult.reject(nameAbsentDeparture(mapLineIndex(stored.rejection(), lines), lines))
                         : NamedResult.accept(NamedReceipt.from(stored.requireValue(), reference, lines)));
+    }
+
+    /** See {@link NamedExchange#completeLines}. */
+    private static NamedRejection mapLineIndex(NamedRejection rejection, List<NamedLineRequest> lines) {
+        Integer lineIndex = rejection.lineIndex();
+        return lineIndex == null || lines.isEmpty() || lineIndex < lines.size()
+                ? rejection
+                : rejection.withLineIndex(lineIndex % lines.size());
     }
 
     /** The state machine stores no message. This one depends only on the request, so a retry gets the same. */

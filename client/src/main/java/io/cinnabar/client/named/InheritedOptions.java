@@ -19,8 +19,12 @@ final class InheritedOptions {
 
     InheritedOptions(List<BookedLine> counterparts, List<NamedLineRequest> newLines, Definitions definitions) {
         this.replacedOptions = counterparts.stream()
-                .map(line -> describeOptions(
-                        line, definitions.getResolver(line.departure()).getCoaches()))
+                .flatMap(line -> {
+                    List<Coach> coaches =
+                            definitions.getResolver(line.departure()).getCoaches();
+                    return SeatGroup.splitByRestriction(line, coaches).stream()
+                            .map(part -> describeOptions(part, coaches));
+                })
                 .toList();
         this.newLines = newLines;
     }
@@ -100,7 +104,7 @@ final class InheritedOptions {
         return distinct.size() == 1 ? distinct.get(0) : Optional.empty();
     }
 
-    private static boolean hasRestrictedProperty(SaleOptions options) {
+    static boolean hasRestrictedProperty(SaleOptions options) {
         return options.criteria().required().stream().anyMatch(Coach::isRestricted);
     }
 

@@ -14,21 +14,18 @@ import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Result;
+import io.cinnabar.protocol.inventory.TripState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the lines of a sale or an exchange, and executes it. An unknown name is rejected in its order of precedence. */
 final class LineExecutor {
-    private enum SaleStatus {
-        OPEN,
-        CLOSED,
-        /** The resolver's definition is not the current one. */
-        REPLACED
-    }
-
     private final OperationSubmitter submitter;
     private final DefinitionCache cache;
 
@@ -74,18 +71,25 @@ final class LineExecutor {
     /** Returns a line that is rejected for its hash, which is not stored, or else for its stops or its class. */
     private static LineRequest createPlaceholder(NamedLineRequest line, Definitions definitions) {
         DepartureId departure = line.toRange().toDepartureId();
-        NameResolver resolver = definitions.resolvers().get(departure);
+        return createPlaceholder(
+                departure,
+                definitions.resolvers().get(departure),
+                line.seats() != null ? line.seats().size() : requireNonNullElse(line.seatCount(), 1));
+    }
+
+    private static LineRequest createPlaceholder(
+            DepartureId departure, @Nullable NameResolver resolver, int seatCount) {
         int wrongHash = resolver == null ? 1 : ~resolver.getHash();
         return new LineRequest.BestAvailable(
                 departure,
                 Limits.MAX_STOPS - 2,
                 Limits.MAX_STOPS - 1,
                 Limits.MAX_COACHES - 1,
-                line.seats() != null ? line.seats().size() : requireNonNullElse(line.seatCount(), 1),
+                seatCount,
                 wrongHash == DepartureDefinition.ANY_HASH ? 1 : wrongHash);
     }
 
-    /** Closed sales precede an unknown name on the same line. */
+    /** A cancellation and closed sales precede an unknown name on the same line. */
     private CompletableFuture<NamedResult<DescribedReceipt>> rejectLine(
             CompletedLine line, NamedRejection unresolved, int lineIndex, Definitions definitions) {
         DepartureId departure = line.request().toRange().toDepartureId();
@@ -93,45 +97,68 @@ final class LineExecutor {
         if (resolver == null) {
             return completedFuture(NamedResult.reject(unresolved.withLineIndex(lineIndex)));
         }
-        return readSaleStatus(departure, resolver, Math.min(resolver.findLatestFromStop(line), Limits.MAX_STOPS - 2))
-                .thenApply(status -> switch (status) {
-                    case OPEN -> NamedResult.reject(unresolved.withLineIndex(lineIndex));
-                    case CLOSED ->
-                        NamedResult.reject(new NamedRejection(Rejection.Cause.SALES_CLOSED).withLineIndex(lineIndex));
-                    case REPLACED -> {
-                        definitions.replacedDepartures().add(departure);
-                        yield NamedResult.reject(NamedRejection.DEFINITION_CHANGED);
-                    }
-                });
-    }
-
-    private CompletableFuture<SaleStatus> readSaleStatus(DepartureId departure, NameResolver resolver, int fromStop) {
-        LegRange range = resolver.findSellableRange(fromStop);
-        if (range == null || range.fromStop() != fromStop) {
-            return probeSaleStatus(departure, resolver, fromStop);
-        }
-        return submitter.submit(new Query.GetAvailability(List.of(range)), null).thenApply(results -> {
-            Result<Availability> result = results.getValue().get(0);
-            if (!result.isAccepted() || result.getValue().definitionHash() != resolver.getHash()) {
-                return SaleStatus.REPLACED;
+        NameResolver.PartialRange range = resolver.resolvePartialRange(line);
+        return readPrecedingCause(departure, resolver, range).thenApply(cause -> {
+            if (cause.equals(Optional.of(Cause.DEFINITION_CHANGED))) {
+                definitions.replacedDepartures().add(departure);
+                return NamedResult.reject(NamedRejection.DEFINITION_CHANGED);
             }
-            return result.getValue().salesOpen() ? SaleStatus.OPEN : SaleStatus.CLOSED;
+            return NamedResult.reject(
+                    cause.map(NamedRejection::new).orElse(unresolved).withLineIndex(lineIndex));
         });
     }
 
-    /**
-     * No sellable range starts at {@code fromStop}, so no read tells whether the train has left it. A sale from it does:
-     * with the resolver's hash it is always rejected, and closed sales precede the other causes.
-     */
-    private CompletableFuture<SaleStatus> probeSaleStatus(DepartureId departure, NameResolver resolver, int fromStop) {
-        LineRequest line = new LineRequest.BestAvailable(
-                departure, fromStop, fromStop + 1, Limits.MAX_COACHES - 1, 1, resolver.getHash());
+    /** Returns the cause that precedes the unresolved name, or {@code DEFINITION_CHANGED} if {@code resolver} is outdated. */
+    private CompletableFuture<Optional<Cause>> readPrecedingCause(
+            DepartureId departure, NameResolver resolver, NameResolver.PartialRange range) {
+        LegRange sellable = range.toStop() != null
+                ? new LegRange(departure, range.fromStop(), range.toStop())
+                : resolver.findSellableRange(range.fromStop());
+        if (sellable == null || sellable.fromStop() != range.fromStop()) {
+            return probePrecedingCause(departure, resolver, range);
+        }
         return submitter
-                .submit(new Command.Buy(BookingId.createRandom(), List.of(line), new byte[0]), null)
-                .thenApply(result -> switch (result.getRejection().cause()) {
-                    case SALES_CLOSED -> SaleStatus.CLOSED;
-                    case DEPARTURE_NOT_FOUND, DEFINITION_CHANGED -> SaleStatus.REPLACED;
-                    default -> SaleStatus.OPEN;
+                .submit(new Query.GetTripStates(List.of(sellable)), null)
+                .thenCompose(results -> {
+                    Result<TripState> result = results.getValue().get(0);
+                    if (!result.isAccepted() || result.getValue().isCancelled()) {
+                        return probePrecedingCause(departure, resolver, range);
+                    }
+                    Availability availability = result.getValue().availability();
+                    return completedFuture(
+                            availability.definitionHash() != resolver.getHash()
+                                    ? Optional.of(Cause.DEFINITION_CHANGED)
+                                    : Optional.of(Cause.SALES_CLOSED).filter(unused -> !availability.salesOpen()));
+                });
+    }
+
+    /**
+     * No read tells whether the train has left a stop of a range that is cancelled or not sellable. A sale does. Its
+     * second line has a wrong hash, so it is always rejected.
+     */
+    private CompletableFuture<Optional<Cause>> probePrecedingCause(
+            DepartureId departure, NameResolver resolver, NameResolver.PartialRange range) {
+        LineRequest line = new LineRequest.BestAvailable(
+                departure,
+                range.fromStop(),
+                requireNonNullElse(range.toStop(), Limits.MAX_STOPS - 1),
+                0,
+                1,
+                resolver.getHash());
+        List<LineRequest> lines = List.of(line, createPlaceholder(departure, resolver, 1));
+        return submitter
+                .submit(new Command.Buy(BookingId.createRandom(), lines, new byte[0]), null)
+                .thenApply(result -> {
+                    Rejection rejection = result.getRejection();
+                    return rejection.lineIndex() != 0
+                            ? Optional.empty()
+                            : switch (rejection.cause()) {
+                                case DEPARTURE_NOT_FOUND, DEFINITION_CHANGED -> Optional.of(Cause.DEFINITION_CHANGED);
+                                case DEPARTURE_CANCELLED, SALES_CLOSED -> Optional.of(rejection.cause());
+                                case STOP_CANCELLED ->
+                                    Optional.of(rejection.cause()).filter(unused -> range.toStop() != null);
+                                default -> Optional.empty();
+                            };
                 });
     }
 
@@ -146,7 +173,7 @@ final class LineExecutor {
 
     private static int findReplacedLineIndex(NamedResult<?> result) {
         NamedRejection rejection = result.rejection();
-        return rejection != null && rejection.cause() == Rejection.Cause.DEFINITION_CHANGED
+        return rejection != null && rejection.cause() == Cause.DEFINITION_CHANGED
                 ? requireNonNullElse(rejection.lineIndex(), Rejection.NO_LINE)
                 : Rejection.NO_LINE;
     }

@@ -7,16 +7,17 @@ import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Parts;
+import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.Seat;
-import io.cinnabar.protocol.inventory.Stop;
-import java.time.Duration;
+import io.cinnabar.protocol.inventory.StopTimes;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,9 @@ final class MoveTarget {
 
     /** Null unless this is a dry run. */
     private final @Nullable SeatPlan plan;
+
+    /** The last booking that a dry run has begun to plan. Bookings take their seats in order, whichever read ends first. */
+    private CompletableFuture<?> lastPlanned = completedFuture(true);
 
     private MoveTarget(DepartureView view, @Nullable SeatPlan plan) {
         this.view = view;
@@ -80,7 +84,11 @@ final class MoveTarget {
             return completedFuture(reject(Cause.BOOKING_TOO_LARGE));
         }
         if (plan != null) {
-            return completedFuture(planParties(plan, booking, lines, parties));
+            CompletableFuture<NamedResult<Placement>> planned = lastPlanned.thenCombine(
+                    readKeptLines(booking, lines),
+                    (unused, keptLines) -> planParties(plan, booking, lines, keptLines, parties));
+            lastPlanned = planned;
+            return planned;
         }
         // A manifest's reference has the current coaches only of its own departure.
         BookingReference reference = new BookingReference(
@@ -127,8 +135,47 @@ final class MoveTarget {
         return new Party(request, new SeatGroup(travelClass, model.kind(), model.criteria()));
     }
 
+    /** Returns the lines of {@code booking} on all departures, without {@code movedLines}. A manifest has those of one departure. */
+    private CompletableFuture<List<BookedLine>> readKeptLines(Booking booking, List<BookedLine> movedLines) {
+        CompletableFuture<List<BookedLine>> allLines =
+                booking.reference().keys().size() == 1
+                        ? completedFuture(booking.lines())
+                        : view.submitter()
+                                .submit(new Query.GetBooking(booking.reference()), null)
+                                .thenApply(result -> (result.isAccepted() ? result.getValue() : booking).lines());
+        return allLines.thenApply(lines -> lines.stream()
+                .filter(line -> movedLines.stream().noneMatch(moved -> moved.lineNumber() == line.lineNumber()))
+                .toList());
+    }
+
+    /** Returns whether a booking with {@code keptLines} cannot gain that many lines and tickets on this departure. */
+    private boolean exceedsLimits(List<BookedLine> keptLines, int lineCount, int ticketCount) {
+        DepartureId id = view.summary().id();
+        int keptTicketCount = keptLines.stream()
+                .filter(line -> line.departure().equals(id))
+                .mapToInt(BookedLine::countTickets)
+                .sum();
+        long otherDepartureCount = keptLines.stream()
+                .map(BookedLine::departure)
+                .filter(departure -> !departure.equals(id))
+                .distinct()
+                .count();
+        return keptLines.size() + lineCount > Limits.MAX_LINES_PER_BOOKING
+                || otherDepartureCount >= Limits.MAX_DEPARTURES_PER_BOOKING
+                || keptTicketCount + ticketCount > Limits.MAX_BOOKED_SEATS_PER_DEPARTURE;
+    }
+
     private NamedResult<Placement> planParties(
-            SeatPlan seatPlan, Booking booking, List<BookedLine> lines, List<Party> parties) {
+            SeatPlan seatPlan,
+            Booking booking,
+            List<BookedLine> lines,
+            List<BookedLine> keptLines,
+            List<Party> parties) {
+        int ticketCount =
+                parties.stream().mapToInt(party -> party.request.seatCount()).sum();
+        if (exceedsLimits(keptLines, parties.size(), ticketCount)) {
+            return reject(Cause.BOOKING_TOO_LARGE);
+        }
         List<BookedLine> planned = new ArrayList<>();
         for (Party party : parties) {
             LineRequest request = party.request;
@@ -155,6 +202,12 @@ final class MoveTarget {
                     seats,
                     request.definitionHash(),
                     request.options().toTerms(request.seatCount())));
+            // A whole compartment can have more seats than were requested.
+            ticketCount += Math.max(0, seats.size() - request.seatCount());
+            if (exceedsLimits(keptLines, parties.size(), ticketCount)) {
+                planned.forEach(seatPlan::returnLine);
+                return reject(Cause.BOOKING_TOO_LARGE);
+            }
         }
         return NamedResult.accept(new Placement(booking.reference(), view.describeLines(planned)));
     }
@@ -165,10 +218,10 @@ final class MoveTarget {
         if (state.cancellation().affectsRange(request.fromStop(), request.toStop())) {
             return state.cancellation().isWhole() ? Cause.DEPARTURE_CANCELLED : Cause.STOP_CANCELLED;
         }
-        Stop stop = view.getDefinition().stops().get(request.fromStop());
-        Instant leaveTime = stop.departureTime() == null ? stop.arrivalTime() : stop.departureTime();
-        boolean hasLeft =
-                leaveTime != null && !Instant.now().isBefore(leaveTime.plus(Duration.ofMinutes(state.delayMinutes())));
+        DepartureDefinition definition = view.getDefinition();
+        boolean hasLeft = Instant.now().toEpochMilli()
+                >= new StopTimes(definition.id(), definition.stops(), state.delayMinutes())
+                        .getLeaveTime(request.fromStop());
         boolean isWithdrawn = state.removedFromTimetable() && state.status() != DepartureState.Status.OPEN;
         return hasLeft || isWithdrawn ? Cause.SALES_CLOSED : null;
     }

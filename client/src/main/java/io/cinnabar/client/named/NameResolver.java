@@ -160,17 +160,21 @@ final class NameResolver {
     }
 
     /**
-     * Returns the index of the call at which {@code line} starts. If its range does not resolve, returns the last call
-     * at which it may start; the last but one if it names no stop.
+     * The stops of a line, as far as its names resolve.
+     *
+     * @param fromStop if the range does not resolve, the last call at which the line may start
+     * @param toStop null if the range does not resolve
      */
-    int findLatestFromStop(CompletedLine line) {
+    record PartialRange(int fromStop, @Nullable Integer toStop) {}
+
+    PartialRange resolvePartialRange(CompletedLine line) {
         List<Integer> fromStops = List.of(stops.size() - 2);
         try {
             fromStops = findFromStops(line.request().from(), line.from());
-            return selectRange(fromStops, findToStops(line.request().to(), line.to()))
-                    .fromStop();
+            LegRange range = selectRange(fromStops, findToStops(line.request().to(), line.to()));
+            return new PartialRange(range.fromStop(), range.toStop());
         } catch (UnresolvedNameException e) {
-            return Collections.max(fromStops);
+            return new PartialRange(Math.min(Collections.max(fromStops), Limits.MAX_STOPS - 2), null);
         }
     }
 

@@ -39,34 +39,79 @@ record NamedExchange(
                 : null;
     }
 
-    /** Returns the lines with what they omit taken from the replaced lines of {@code booking}. */
+    /**
+     * Returns the lines with what they omit taken from the replaced lines of {@code booking}. A line for a wheelchair user
+     * and companions becomes one for each. Its further parts follow all {@code lines}, so that the result at index {@code i}
+     * belongs to the line at {@code i % lines.size()}: a retry has only the request and the stored result.
+     */
     List<CompletedLine> completeLines(Booking booking, Definitions definitions) {
         List<BookedLine> replaced = listReplacedLines(booking);
-        List<NamedLine> described = definitions.describeLines(replaced);
-        List<CompletedLine> completed = new ArrayList<>(lines.size());
+        List<List<CompletedLine>> partsByLine = new ArrayList<>(lines.size());
         for (NamedLineRequest line : lines) {
             List<BookedLine> counterparts =
-                    replaced.size() == lines.size() ? List.of(replaced.get(completed.size())) : replaced;
-            CompletedLine.Call from =
-                    line.from() != null ? null : getCommonCall("from", counterparts, BookedLine::fromStop, definitions);
-            CompletedLine.Call to =
-                    line.to() != null ? null : getCommonCall("to", counterparts, BookedLine::toStop, definitions);
-            SaleOptions options = new InheritedOptions(counterparts, lines, definitions).completeOptions(line);
-            boolean hasSeats = line.seats() != null;
-            boolean needsClass = !hasSeats && line.travelClass() == null && !options.withoutSeat();
-            NamedLineRequest request = new NamedLineRequest(
-                    line.train(),
-                    line.date(),
-                    line.from(),
-                    line.to(),
-                    line.seats(),
-                    needsClass ? getCommonClass(described) : line.travelClass(),
-                    hasSeats || line.seatCount() != null
-                            ? line.seatCount()
-                            : Integer.valueOf(getCommonSeatCount(described)));
-            completed.add(new CompletedLine(request.withOptions(options), from, to));
+                    replaced.size() == lines.size() ? List.of(replaced.get(partsByLine.size())) : replaced;
+            List<BookedLine> parts = splitCounterpart(line, counterparts, replaced, definitions);
+            partsByLine.add(
+                    parts.size() <= 1
+                            ? List.of(completeLine(line, line.seatCount(), counterparts, replaced, definitions))
+                            : parts.stream()
+                                    .map(part -> completeLine(
+                                            line, part.countTickets(), List.of(part), replaced, definitions))
+                                    .toList());
+        }
+        int partCount = partsByLine.stream().mapToInt(List::size).sum();
+        List<CompletedLine> completed = new ArrayList<>(partCount);
+        for (int index = 0; index < partCount; index++) {
+            List<CompletedLine> parts = partsByLine.get(index % lines.size());
+            if (index / lines.size() >= parts.size()) {
+                throw new IllegalArgumentException(
+                        "only some replaced lines have both wheelchair spaces and other seats; give a line for each kind of seat, with its required properties");
+            }
+            completed.add(parts.get(index / lines.size()));
         }
         return completed;
+    }
+
+    /** Returns the parts of the only counterpart of {@code line}, or none if the request itself says who needs which seats. */
+    private List<BookedLine> splitCounterpart(
+            NamedLineRequest line, List<BookedLine> counterparts, List<BookedLine> replaced, Definitions definitions) {
+        BookedLine counterpart = counterparts.get(0);
+        boolean isStated = line.seats() != null
+                || line.toOptions().withoutSeat()
+                || line.toOptions().criteria().wholeCompartment()
+                || (line.seatCount() != null && line.seatCount() != counterpart.countTickets())
+                || (replaced.size() == lines.size() ? List.of(line) : lines)
+                        .stream().map(NamedLineRequest::toOptions).anyMatch(InheritedOptions::hasRestrictedProperty);
+        return isStated || counterparts.size() > 1
+                ? List.of()
+                : SeatGroup.splitByRestriction(
+                        counterpart,
+                        definitions.getResolver(counterpart.departure()).getCoaches());
+    }
+
+    private CompletedLine completeLine(
+            NamedLineRequest line,
+            @Nullable Integer seatCount,
+            List<BookedLine> counterparts,
+            List<BookedLine> replaced,
+            Definitions definitions) {
+        CompletedLine.Call from =
+                line.from() != null ? null : getCommonCall("from", counterparts, BookedLine::fromStop, definitions);
+        CompletedLine.Call to =
+                line.to() != null ? null : getCommonCall("to", counterparts, BookedLine::toStop, definitions);
+        SaleOptions options = new InheritedOptions(counterparts, lines, definitions).completeOptions(line);
+        List<NamedLine> described = definitions.describeLines(replaced);
+        boolean hasSeats = line.seats() != null;
+        boolean needsClass = !hasSeats && line.travelClass() == null && !options.withoutSeat();
+        NamedLineRequest request = new NamedLineRequest(
+                line.train(),
+                line.date(),
+                line.from(),
+                line.to(),
+                line.seats(),
+                needsClass ? getCommonClass(described) : line.travelClass(),
+                hasSeats || seatCount != null ? seatCount : Integer.valueOf(getCommonSeatCount(described)));
+        return new CompletedLine(request.withOptions(options), from, to);
     }
 
     @SuppressWarnings("NullAway") // javac drops the annotation of an array parameter from a compact constructor.

@@ -24,7 +24,8 @@ public record NamedReceipt(
             DescribedReceipt receipt, BookingReference requestedReference, List<NamedLineRequest> requestedLines) {
         List<NamedLine> lines = new ArrayList<>(requestedLines.size());
         for (DescribedReceipt.Line line : receipt.addedLines()) {
-            NamedLineRequest requested = requestedLines.get(lines.size());
+            // An exchange can split a line; see NamedExchange.completeLines.
+            NamedLineRequest requested = requestedLines.get(lines.size() % requestedLines.size());
             lines.add(NamedLine.from(requested.train(), requested.date(), line).withTerms(line.terms()));
         }
         BookingReference reference = requireNonNullElse(receipt.reference(), requestedReference);

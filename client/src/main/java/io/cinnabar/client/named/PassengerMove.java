@@ -152,7 +152,8 @@ final class PassengerMove {
         moved.add(new Moved(
                 reference.id().toString(),
                 reference.toString(),
-                candidate.booking.reference().keys().size() > 1,
+                candidate.booking.reference().keys().size() > 1
+                        || candidate.lines.size() < candidate.booking.lines().size(),
                 source.describeLines(candidate.lines),
                 result.requireValue().lines()));
     }

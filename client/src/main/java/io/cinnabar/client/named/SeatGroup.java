@@ -1,5 +1,6 @@
 package io.cinnabar.client.named;
 
+import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.LineTerms;
 import io.cinnabar.protocol.inventory.Seat;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** What some seats of a line have in common, and their replacements therefore need. */
 record SeatGroup(String travelClass, Coach.Kind kind, SeatCriteria criteria) {
@@ -19,11 +21,7 @@ record SeatGroup(String travelClass, Coach.Kind kind, SeatCriteria criteria) {
         Map<List<?>, List<Seat>> seatsByKey = new LinkedHashMap<>();
         for (Seat seat : seats) {
             Coach coach = coaches.get(seat.coachIndex());
-            List<String> restricted = terms.wholeCompartment()
-                    ? List.of()
-                    : listProperties(seat, coaches).stream()
-                            .filter(Coach::isRestricted)
-                            .toList();
+            List<String> restricted = listRestrictions(seat, terms, coaches);
             seatsByKey
                     .computeIfAbsent(
                             List.of(coach.travelClass(), coach.kind(), restricted), unused -> new ArrayList<>())
@@ -32,6 +30,28 @@ record SeatGroup(String travelClass, Coach.Kind kind, SeatCriteria criteria) {
         Map<SeatGroup, List<Seat>> groups = new LinkedHashMap<>();
         seatsByKey.values().forEach(members -> groups.put(describeSeats(members, terms, coaches), members));
         return groups;
+    }
+
+    /** Returns {@code line} as one line for each set of restricted properties. A whole compartment stays one line. */
+    static List<BookedLine> splitByRestriction(BookedLine line, List<Coach> coaches) {
+        return line.seats().isEmpty()
+                ? List.of(line)
+                : line.seats().stream()
+                        .collect(Collectors.groupingBy(
+                                seat -> listRestrictions(seat, line.terms(), coaches),
+                                LinkedHashMap::new,
+                                Collectors.toList()))
+                        .values()
+                        .stream()
+                        .map(seats -> new BookedLine(
+                                line.lineNumber(),
+                                line.departure(),
+                                line.fromStop(),
+                                line.toStop(),
+                                seats,
+                                line.definitionHash(),
+                                line.terms()))
+                        .toList();
     }
 
     boolean matches(Coach coach) {
@@ -55,6 +75,14 @@ record SeatGroup(String travelClass, Coach.Kind kind, SeatCriteria criteria) {
                 coach.travelClass(),
                 coach.kind(),
                 new SeatCriteria(required, preferred, terms.wholeCompartment(), terms.gender()));
+    }
+
+    private static List<String> listRestrictions(Seat seat, LineTerms terms, List<Coach> coaches) {
+        return terms.wholeCompartment()
+                ? List.of()
+                : listProperties(seat, coaches).stream()
+                        .filter(Coach::isRestricted)
+                        .toList();
     }
 
     private static List<String> listProperties(Seat seat, List<Coach> coaches) {

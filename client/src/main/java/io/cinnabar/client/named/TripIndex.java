@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /** The timetable by route and time, at one {@link TimetableRevisions revision} of each partition or later. Immutable. */
@@ -24,25 +25,35 @@ final class TripIndex {
             new StationIndex(Set.of()),
             0);
 
-    /** The order of trips, and the content of a cursor. */
-    record Position(long boardingTime, long segmentKey, int fromStop) implements Comparable<Position> {
+    /**
+     * The order of trips, and the content of a cursor.
+     *
+     * @param laterToStop 0 if the trip ends at the next drop-off at its station, and otherwise its last stop
+     */
+    record Position(long boardingTime, long segmentKey, int fromStop, int laterToStop) implements Comparable<Position> {
         private static final Comparator<Position> ORDER = Comparator.comparingLong(Position::boardingTime)
                 .thenComparingLong(Position::segmentKey)
-                .thenComparingInt(Position::fromStop);
+                .thenComparingInt(Position::fromStop)
+                .thenComparingInt(Position::laterToStop);
 
         static Position parse(String cursor) {
-            if (cursor.length() != 34 || !cursor.chars().allMatch(HexFormat::isHexDigit)) {
+            if ((cursor.length() != 34 && cursor.length() != 36)
+                    || !cursor.chars().allMatch(HexFormat::isHexDigit)) {
                 throw new IllegalArgumentException("cursor=%.64s is not the next_cursor of a page".formatted(cursor));
             }
             return new Position(
                     HexFormat.fromHexDigitsToLong(cursor, 0, 16),
                     HexFormat.fromHexDigitsToLong(cursor, 16, 32),
-                    HexFormat.fromHexDigits(cursor, 32, 34));
+                    HexFormat.fromHexDigits(cursor, 32, 34),
+                    HexFormat.fromHexDigits(cursor, 34, cursor.length()));
         }
 
         String formatCursor() {
             HexFormat hex = HexFormat.of();
-            return hex.toHexDigits(boardingTime) + hex.toHexDigits(segmentKey) + hex.toHexDigits((byte) fromStop);
+            return hex.toHexDigits(boardingTime)
+                    + hex.toHexDigits(segmentKey)
+                    + hex.toHexDigits((byte) fromStop)
+                    + (laterToStop == 0 ? "" : hex.toHexDigits((byte) laterToStop));
         }
 
         @Override
@@ -78,11 +89,18 @@ final class TripIndex {
         }
 
         /** Adds the runs that leave {@code fromStop} at {@code first} or later, and before {@code endTime}. */
-        void addCandidates(int fromStop, int toStop, Position first, long endTime, List<Candidate> candidates) {
+        void addCandidates(
+                int fromStop,
+                int toStop,
+                boolean isNextDropOff,
+                Position first,
+                long endTime,
+                List<Candidate> candidates) {
             int index = findFirstRun(first.boardingTime - maxOffsets[fromStop]);
             for (; index < startTimes.length && startTimes[index] + minOffsets[fromStop] < endTime; index++) {
                 TripRun run = runs.get(index);
-                Position position = new Position(run.getLeaveTime(fromStop), run.segmentKey(), fromStop);
+                Position position = new Position(
+                        run.getLeaveTime(fromStop), run.segmentKey(), fromStop, isNextDropOff ? 0 : toStop);
                 if (position.boardingTime < endTime && position.compareTo(first) >= 0) {
                     candidates.add(new Candidate(position, run, toStop));
                 }
@@ -171,20 +189,47 @@ final class TripIndex {
 
     /** Returns the first {@code query.limit() + 1} trips in order, or throws {@link UnresolvedNameException}. */
     List<Candidate> findCandidates(TripQuery query) {
-        String fromCode = stations.resolveStation(query.from());
-        String toCode = stations.resolveStation(query.to());
-        Position start = new Position(toCeilingMillis(query.departsAfter()), Long.MIN_VALUE, 0);
+        Set<StationIndex.Station> from = stations.resolveStations(query.from());
+        Set<StationIndex.Station> to = stations.resolveStations(query.to());
+        Position start = new Position(toCeilingMillis(query.departsAfter()), Long.MIN_VALUE, 0, 0);
         Position first =
                 query.cursor() == null ? start : Collections.max(List.of(start, Position.parse(query.cursor())));
         long endTime = toCeilingMillis(query.departsBefore());
         List<Candidate> candidates = new ArrayList<>();
         stations.forEachJourney(
-                fromCode,
-                toCode,
-                (routeIndex, fromStop, toStop) ->
-                        runsByRouteIndex[routeIndex].addCandidates(fromStop, toStop, first, endTime, candidates));
+                from,
+                to,
+                (routeIndex, fromStop, toStop, isNextDropOff) -> runsByRouteIndex[routeIndex].addCandidates(
+                        fromStop, toStop, isNextDropOff, first, endTime, candidates));
+        requireOneCodePerDate(query.from(), from, candidates, candidate -> candidate.position.fromStop);
+        requireOneCodePerDate(query.to(), to, candidates, Candidate::toStop);
         candidates.sort(Comparator.comparing(Candidate::position));
         return List.copyOf(candidates.subList(0, Math.min(candidates.size(), query.limit() + 1)));
+    }
+
+    /** An edition renumbers a station from some date on. Two codes on one service date may be two stations with one name. */
+    private static void requireOneCodePerDate(
+            String text,
+            Set<StationIndex.Station> matches,
+            List<Candidate> candidates,
+            ToIntFunction<Candidate> stopIndex) {
+        if (matches.size() == 1) {
+            return;
+        }
+        Map<Integer, String> codesByEpochDay = new HashMap<>();
+        for (Candidate candidate : candidates) {
+            String code = candidate
+                    .run
+                    .getRoute()
+                    .getCalls()
+                    .get(stopIndex.applyAsInt(candidate))
+                    .code();
+            if (!codesByEpochDay
+                    .computeIfAbsent(candidate.run.epochDay(), unused -> code)
+                    .equals(code)) {
+                throw StationIndex.createAmbiguityError(text, StationIndex.listCodes(matches));
+            }
+        }
     }
 
     private List<TripRun> getRouteRuns(TripRoute route) {

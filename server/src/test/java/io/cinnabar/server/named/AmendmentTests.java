@@ -81,6 +81,35 @@ class AmendmentTests extends NamedInventoryTestBase {
         assertThat(List.of("1", "2", "3", "4")).map(this::countBookings).containsExactly(0, 1, 0, 1);
     }
 
+    @Test
+    void exchangeForAHoldFollowsTwoLongChainsOfReferences() {
+        NamedReceipt booking = buy(createLine("1"));
+        NamedReceipt hold = first.hold(List.of(createLine("2")), 60_000, UUID.randomUUID())
+                .join()
+                .requireValue();
+        NamedReceipt currentBooking = booking;
+        NamedReceipt currentHold = hold;
+        for (int index = 0; index < 12; index++) {
+            List.of("B" + index, "H" + index).forEach(this::load);
+            currentBooking = amend(currentBooking, Command.ALL_LINES, "B" + index);
+            currentHold = amend(currentHold, Command.ALL_LINES, "H" + index);
+        }
+
+        first.update(
+                        new Command.ExchangeForHold(
+                                parseReference(booking),
+                                currentBooking.version(),
+                                Command.ALL_LINES,
+                                parseReference(hold),
+                                currentHold.version(),
+                                null),
+                        UUID.randomUUID())
+                .join()
+                .requireValue();
+
+        assertThat(readBooking(booking).lines()).map(NamedLine::train).containsExactly("H11");
+    }
+
     private NamedReceipt amend(NamedReceipt booking, Set<Integer> removedLineNumbers, String train) {
         return first.amend(
                         parseReference(booking),

@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class TripSearchTests extends NamedInventoryTestBase {
@@ -185,6 +186,53 @@ class TripSearchTests extends NamedInventoryTestBase {
     }
 
     @Test
+    void eachCallAtARepeatedStationHasATrip() {
+        loadStops(
+                new DepartureId("1", DATE),
+                List.of(
+                        createStop(0, 8, true),
+                        createStop(0, 10, true),
+                        createStop(1, 11, true),
+                        createStop(1, 13, true)));
+
+        assertThat(findTrips(DAY))
+                .map(trip -> trip.fromCall() + " " + trip.toCall())
+                .containsExactly("S0#1 S1#1", "S0#2 S1#1", "S0#2 S1#2");
+        assertThat(readAllPages(search, new TripQuery("S0", "S1", DAY.departsAfter(), DAY.departsBefore(), 1, null)))
+                .hasSize(3);
+    }
+
+    @Test
+    void nameDoesNotFindAnotherStationWithItsCode() {
+        loadStops(new DepartureId("north", DATE), List.of(new Stop("1", "Antwerp"), new Stop("2", "Ghent")));
+        loadStops(new DepartureId("south", DATE), List.of(new Stop("1", "Namur"), new Stop("2", "Arlon")));
+        loadStops(new DepartureId("unnamed", DATE.plusDays(1)), List.of(new Stop("1", "1"), new Stop("2", "2")));
+
+        assertThat(findTrips(createWeekQuery("Antwerp", "ghent")))
+                .map(NamedTrip::train)
+                .containsExactly("north", "unnamed");
+        assertThat(search.listStations().join())
+                .map(NamedStation::name)
+                .containsExactly("Antwerp", "Namur", "Arlon", "Ghent");
+    }
+
+    @Test
+    void nameFindsARenumberedStationUnlessBothCodesHaveTripsOnOneDate() {
+        loadStops(new DepartureId("old", DATE), List.of(new Stop("1", "Antwerp"), new Stop("2", "Ghent")));
+        List<Stop> renumbered = List.of(new Stop("801", "Antwerp"), new Stop("802", "Ghent"));
+        loadStops(new DepartureId("new", DATE.plusDays(1)), renumbered);
+        TripQuery query = createWeekQuery("Antwerp", "ghent");
+
+        assertThat(findTrips(query)).map(NamedTrip::train).containsExactly("old", "new");
+        loadStops(new DepartureId("namesake", DATE), renumbered);
+        assertThat(search.searchTrips(query).join().rejection().message()).contains("ambiguous", "[1, 801]");
+    }
+
+    private static TripQuery createWeekQuery(String from, String to) {
+        return new TripQuery(from, to, START, START.plus(Duration.ofDays(7)));
+    }
+
+    @Test
     void timetableBeyondTheMemoryLimitIsRefused() {
         loadTrain("1", 8);
 
@@ -245,21 +293,29 @@ class TripSearchTests extends NamedInventoryTestBase {
                 .toList();
     }
 
-    /** Returns each sellable range between the stations that contains no other. */
+    /** Returns each sellable range between the stations, unless it contains both a later pickup and an earlier drop-off. */
     private List<String> searchNaively(TripQuery query) {
         List<String> trips = new ArrayList<>();
         definitions.forEach((id, definition) -> {
             List<Stop> stops = definition.stops();
-            Stop boarding = null;
-            for (Stop stop : stops) {
-                if (boarding != null && stop.dropOffAllowed() && stop.code().equals(query.to())) {
-                    if (!boarding.departureTime().isBefore(query.departsAfter())
-                            && boarding.departureTime().isBefore(query.departsBefore())) {
-                        trips.add("%s %s %s".formatted(id, boarding.departureTime(), stop.arrivalTime()));
+            Predicate<Stop> isPickup =
+                    stop -> stop.pickupAllowed() && stop.code().equals(query.from());
+            Predicate<Stop> isDropOff =
+                    stop -> stop.dropOffAllowed() && stop.code().equals(query.to());
+            for (int fromStop = 0; fromStop < stops.size(); fromStop++) {
+                for (int toStop = fromStop + 1; toStop < stops.size(); toStop++) {
+                    Instant boardingTime = stops.get(fromStop).departureTime();
+                    List<Stop> innerStops = stops.subList(fromStop + 1, toStop);
+                    if (isPickup.test(stops.get(fromStop))
+                            && isDropOff.test(stops.get(toStop))
+                            && (innerStops.stream().noneMatch(isPickup)
+                                    || innerStops.stream().noneMatch(isDropOff))
+                            && !boardingTime.isBefore(query.departsAfter())
+                            && boardingTime.isBefore(query.departsBefore())) {
+                        trips.add("%s %s %s"
+                                .formatted(id, boardingTime, stops.get(toStop).arrivalTime()));
                     }
-                    boarding = null;
                 }
-                boarding = stop.pickupAllowed() && stop.code().equals(query.from()) ? stop : boarding;
             }
         });
         return trips.stream().sorted().toList();

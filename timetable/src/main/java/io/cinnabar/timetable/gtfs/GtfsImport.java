@@ -82,7 +82,10 @@ public final class GtfsImport {
                 .toList();
         importedTrains.forEach(settings.assignedNames()::requireAdjacentDates);
         DateRange validity = ServiceCalendar.readValidity(feed);
-        if (importedTrains.isEmpty()) {
+        // Dates without trains within the validity are withdrawn; see Timetable.requireDepartures.
+        if (importedTrains.isEmpty()
+                && (tripReader.getTrainNumbers().isEmpty()
+                        || settings.dates().listDates().stream().noneMatch(validity::contains))) {
             throw new InputException(
                     "the feed has no departure from=%s to=%s; it is valid from %s to %s, and has %d train numbers of the imported route types%s"
                             .formatted(
@@ -192,8 +195,8 @@ public final class GtfsImport {
                 trains.size(),
                 tripIds.size(),
                 stopCounts.getSum(),
-                stopCounts.getMin(),
-                stopCounts.getMax(),
+                trains.isEmpty() ? 0 : stopCounts.getMin(),
+                trains.isEmpty() ? 0 : stopCounts.getMax(),
                 seatCount,
                 settings.dates().first(),
                 settings.dates().last(),

@@ -40,6 +40,8 @@ public record ImportSettings(
             .boxed()
             .collect(Collectors.toUnmodifiableSet());
 
+    public static final String LAYOUTS_FLAG = "--layouts";
+
     static final int MAX_DAY_COUNT = 1100;
 
     public ImportSettings {
@@ -86,7 +88,7 @@ public record ImportSettings(
     public Map<String, String> listFlags() {
         Map<String, String> flags = new TreeMap<>();
         if (rollingStock.hasLayoutsFile()) {
-            flags.put("--layouts", "");
+            flags.put(LAYOUTS_FLAG, "");
         }
         if (rollingStock.hasCompositionsFile()) {
             flags.put("--compositions", "");

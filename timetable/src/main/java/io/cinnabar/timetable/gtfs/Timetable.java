@@ -2,6 +2,7 @@ package io.cinnabar.timetable.gtfs;
 
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.timetable.csv.InputException;
 import io.cinnabar.timetable.itinerary.Alignment;
 import io.cinnabar.timetable.itinerary.Itinerary;
 import java.time.Duration;
@@ -52,6 +53,14 @@ public record Timetable(
             LocalDate to,
             String timeZone,
             List<String> warnings) {}
+
+    /** Throws if the imported dates have no train. Such a timetable can only withdraw departures. */
+    public void requireDepartures() {
+        if (summary.departureCount() == 0) {
+            throw new InputException("the feed has no departure from=%s to=%s, although it is valid then"
+                    .formatted(summary.from(), summary.to()));
+        }
+    }
 
     /** Throws for a composition whose train is neither in the feed nor one of the cluster's {@code loadedNames}. */
     public void requireKnownCompositions(Set<String> loadedNames) {
@@ -105,6 +114,7 @@ public record Timetable(
 
     /** Returns the departures that an import into an empty cluster creates. */
     public List<DepartureDefinition> listDepartures() {
+        requireDepartures();
         requireKnownCompositions(Set.of());
         requireDistinctNames(trains.stream()
                 .filter(train -> settings.dates().contains(train.getDate()))

@@ -71,7 +71,7 @@ final class DepartureReader {
                 .filter(train -> timetable.settings().dates().contains(train.getDate()))
                 .mapToLong(train -> train.getItinerary().getStartSeconds() - Timetable.NEARBY_SECONDS)
                 .min()
-                .orElseThrow();
+                .orElse(Long.MAX_VALUE);
         List<LoadedDeparture> departures = new ArrayList<>();
         LoadedDeparture.Factory factory =
                 new LoadedDeparture.Factory(timetable.settings().retireAfter());

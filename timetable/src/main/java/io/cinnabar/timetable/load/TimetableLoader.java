@@ -85,6 +85,9 @@ public final class TimetableLoader {
                 options.feedName(),
                 options.withdrawals() == Policy.KEEP_CLUSTER,
                 options.manualChanges() == Policy.APPLY_FEED);
+        if (departures.stream().noneMatch(scope::isInScope)) {
+            timetable.requireDepartures();
+        }
         inputs = new FeedInputs(reader, timetable, options.feedName());
         Resolution resolution =
                 new Resolution(scope, departures, inputs.getRecord(), options.acceptedPlans(), listCalendarOverlaps);

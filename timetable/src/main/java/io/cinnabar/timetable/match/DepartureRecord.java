@@ -180,7 +180,7 @@ public record DepartureRecord(
                 .toByteArray();
     }
 
-    static DepartureRecord decode(byte[] encoded) {
+    public static DepartureRecord decode(byte[] encoded) {
         ByteReader reader = new ByteReader(encoded);
         requireVersion(reader, VERSION);
         return new DepartureRecord(

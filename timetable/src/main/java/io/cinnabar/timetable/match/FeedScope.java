@@ -12,8 +12,13 @@ import java.time.LocalDate;
 public record FeedScope(Timetable timetable, String feedName, boolean isPartialFeed, boolean overwritesManual) {
     /** Returns whether the import withdraws {@code departure} if the feed lacks it. */
     boolean isExpected(LoadedDeparture departure) {
+        return !hasOtherSource(departure) && isInScope(departure);
+    }
+
+    /** Returns whether {@code departure} is on an imported date that the feed covers, and belongs to no other feed. */
+    public boolean isInScope(LoadedDeparture departure) {
         LocalDate date = departure.getId().getServiceDate();
-        return !hasOtherSource(departure)
+        return !departure.belongsToOtherFeed(feedName)
                 && timetable.settings().dates().contains(date)
                 && timetable.coveredDates().contains(date);
     }

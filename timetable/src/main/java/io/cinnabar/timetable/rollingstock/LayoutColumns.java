@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class LayoutColumns {
                                 Stream.concat(first.stream(), second.stream()).toList());
             }
         }
+        requireNoSeatLabel(properties.keySet(), coach, row);
         List<List<String>> compartments =
                 new ArrayList<>(earlier == null ? List.of() : requireNonNullElse(earlier.compartments(), List.of()));
         compartments.addAll(readCompartments(rowLabels, row));
@@ -53,6 +55,18 @@ final class LayoutColumns {
                     PROPERTIES,
                     "is not of the form SILENCE; WINDOW=1 4 5..8: "
                             + String.valueOf(e.getMessage()).replace("coach=layout", "the layout"));
+        }
+    }
+
+    /** A semicolon also separates seat labels, so {@code WHEELCHAIR=A1; A2} would define the property {@code A2}. */
+    private static void requireNoSeatLabel(Set<String> propertyNames, Coach coach, CsvRow row) {
+        for (String label : coach.seatLabels()) {
+            if (propertyNames.contains(label.toUpperCase(Locale.ROOT))) {
+                throw row.createError(
+                        PROPERTIES,
+                        "uses seat label=%s of the layout as a property name; separate the labels of a property with spaces"
+                                .formatted(label));
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import static io.cinnabar.timetable.load.ImportHarness.CLOSE_WITHDRAWN;
 import static io.cinnabar.timetable.load.ImportHarness.DATE;
 import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.Difference.Kind;
@@ -90,5 +91,29 @@ class WithdrawalTests extends ImportTestBase {
 
         loadAfterAccepting(DEFAULTS, postponedTrip);
         assertThat(harness.getDefinition(createId("1")).retireTime()).hasToString("2030-03-04T20:00:00Z");
+    }
+
+    @Test
+    void withdrawsEveryDepartureOfADateWithoutTrains() {
+        harness.calendarDateRows = "s,20300304,2";
+        assertThatThrownBy(() -> load(CLOSE_WITHDRAWN, FIRST)).hasMessageContaining("no departure from=2030-03-04");
+        harness.calendarDateRows = "";
+        load(FIRST, SECOND);
+
+        harness.calendarDateRows = "s,20300304,2";
+        assertThat(harness.compare(DEFAULTS, FIRST, SECOND).countUndecidedWithdrawals())
+                .isEqualTo(2);
+        load(CLOSE_WITHDRAWN, FIRST, SECOND);
+
+        assertOnSale();
+        assertRepeatSendsNothing(CLOSE_WITHDRAWN, FIRST, SECOND);
+    }
+
+    @Test
+    void layoutsFlagIsKnownOnlyForImportedDepartures() {
+        load(FIRST);
+
+        assertThat(ImportedFlags.hasLayoutsFlag(harness, createId("1"))).isTrue();
+        assertThat(ImportedFlags.hasLayoutsFlag(harness, createId("2"))).isFalse();
     }
 }

@@ -1,0 +1,99 @@
+package io.cinnabar.server.named;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cinnabar.client.named.NamedLineRequest;
+import io.cinnabar.client.named.ReaccommodationReport;
+import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Precondition;
+import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.inventory.Stop;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The report of a move, and that of its dry run, say what happens to each booking. */
+class MoveReportTests extends NamedInventoryTestBase {
+    private static final DepartureId SOURCE = new DepartureId("1", DATE);
+    private static final DepartureId TARGET = new DepartureId("2", DATE);
+
+    @BeforeEach
+    void loadTrains() {
+        List.of("1", "2").forEach(train -> load(train, "Bern", List.of(createCoach("A", "second", 200))));
+    }
+
+    @Test
+    void bookingThatKeepsALineOnTheSourceHasOtherDepartures() {
+        buy(createRangeLine("1", "ZH", "OL"), createRangeLine("1", "OL", "BN"));
+        cancelFirstStop();
+
+        assertThat(movePassengers(true).moved())
+                .map(ReaccommodationReport.Moved::hasOtherDepartures)
+                .containsExactly(true);
+        assertThat(movePassengers(false).moved())
+                .map(ReaccommodationReport.Moved::hasOtherDepartures)
+                .containsExactly(true);
+    }
+
+    @Test
+    void untimedStopIsLeftWithTheNextTime() {
+        Instant pastTime = Instant.parse("2020-01-01T08:00:00Z");
+        load(
+                "2",
+                List.of(
+                        new Stop("ZH", "Zürich"),
+                        new Stop("OL", "Olten", pastTime, pastTime, true, true),
+                        new Stop("BN", "Bern")),
+                COACHES);
+        buy(createLine("1"));
+        operate(new Command.SetCancelled(SOURCE, true));
+
+        assertUnplaced(Cause.SALES_CLOSED);
+    }
+
+    @Test
+    void bookingCannotExceedItsSeatsOnTheTarget() {
+        buy(createLine("1", null, 40), createLine("2", null, 25));
+        cancelFirstStop();
+
+        assertUnplaced(Cause.BOOKING_TOO_LARGE);
+    }
+
+    @Test
+    void bookingCannotExceedItsDepartures() {
+        IntStream.range(3, 10).mapToObj(Integer::toString).forEach(this::load);
+        buy(IntStream.range(1, 10)
+                .mapToObj(
+                        number -> number == 2 ? createRangeLine("1", "OL", "BN") : createLine(Integer.toString(number)))
+                .toArray(NamedLineRequest[]::new));
+        cancelFirstStop();
+
+        assertUnplaced(Cause.BOOKING_TOO_LARGE);
+    }
+
+    private void assertUnplaced(Cause expectedCause) {
+        for (boolean isDryRun : List.of(true, false)) {
+            assertThat(movePassengers(isDryRun).unplaced())
+                    .as("isDryRun=%s", isDryRun)
+                    .flatMap(ReaccommodationReport.Unplaced::causes)
+                    .containsExactly(expectedCause);
+        }
+    }
+
+    private void cancelFirstStop() {
+        first.getDisruptions()
+                .setCancelled(SOURCE, List.of("ZH"), true, Precondition.NONE, null)
+                .join()
+                .requireValue();
+    }
+
+    private ReaccommodationReport movePassengers(boolean isDryRun) {
+        return first.getDisruptions()
+                .movePassengers(SOURCE, List.of(TARGET), null, isDryRun)
+                .join()
+                .requireValue();
+    }
+}
