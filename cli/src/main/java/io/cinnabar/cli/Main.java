@@ -6,6 +6,7 @@ import io.cinnabar.cli.bench.BenchCommand;
 import io.cinnabar.cli.bench.DemoCommand;
 import io.cinnabar.cli.bench.DevCommand;
 import io.cinnabar.cli.cluster.CheckpointCommand;
+import io.cinnabar.cli.cluster.ConfirmTimeCommand;
 import io.cinnabar.cli.cluster.MemberCommand;
 import io.cinnabar.cli.cluster.StatusCommand;
 import io.cinnabar.cli.cluster.TransferLeaderCommand;
@@ -157,6 +158,7 @@ public final class Main {
         subcommands.put("move-passengers", () -> new ReaccommodateCommand.MovePassengers());
         subcommands.put("retire", () -> new OperateCommand.Retire());
         subcommands.put("transfer-leader", () -> new TransferLeaderCommand());
+        subcommands.put("confirm-time", () -> new ConfirmTimeCommand());
         subcommands.put("checkpoint", () -> new CheckpointCommand());
         subcommands.put("backup", () -> new BackupCommand());
         subcommands.put("archive", () -> new ArchiveCommand());

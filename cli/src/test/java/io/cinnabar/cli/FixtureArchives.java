@@ -2,6 +2,8 @@ package io.cinnabar.cli;
 
 import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.localcluster.Directories;
+import io.cinnabar.replica.TimeConfirmation;
+import io.cinnabar.storage.file.DiskFileSystem;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -37,6 +39,10 @@ final class FixtureArchives {
     static Path unpackArchive(Path archive, Path outputDirectory) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(archive)) {
             Directories.copy(zip.getPath("/"), outputDirectory);
+        }
+        try (Stream<Path> paths = Files.find(outputDirectory, 2, (path, _) -> path.endsWith("data"))) {
+            // The recording may be years old.
+            paths.forEach(path -> TimeConfirmation.writeFile(new DiskFileSystem(path), System.currentTimeMillis()));
         }
         return outputDirectory;
     }

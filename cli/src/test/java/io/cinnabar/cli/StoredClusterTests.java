@@ -106,8 +106,9 @@ class StoredClusterTests {
         // It is asked directly, since the voters keep its recorded address if the clock is behind that of the
         // recording.
         ReaderServer reader = (ReaderServer) serversByName.get("reader-1");
-        long position =
-                runOnCluster("status --json").getNode("/replicas/0/position").asLong();
+        long position = runOnCluster("status --wait --json")
+                .getNode("/replicas/0/position")
+                .asLong();
         Polling.waitUntil("the reader serves at position=" + position, () -> {
             CompletableFuture<ReplicaStatus> status = new CompletableFuture<>();
             reader.getReplica().readDiagnostics(diagnostics -> status.complete(diagnostics.status()));

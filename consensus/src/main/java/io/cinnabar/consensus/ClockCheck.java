@@ -6,10 +6,12 @@ import static io.cinnabar.consensus.LogTimeBound.UNBOUNDED;
 import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.consensus.RaftMessage.ClockResponse;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Decides whether a leader's log time includes every outage and suspension. That takes an upper bound on the correct
- * time: the highest of a majority of wall clocks that agree, or a running process's {@link LogTimeBound}.
+ * time: the highest of a majority of wall clocks that agree, a running process's {@link LogTimeBound}, or the leader's
+ * monotonic clock if the peers' wall clocks still follow it.
  * Without one, no timeout ends the check.
  */
 final class ClockCheck {
@@ -30,6 +32,7 @@ final class ClockCheck {
     private final long[] wallOffsets;
 
     private final boolean[] isProvenWrong;
+    private final BitSet answeredIds = new BitSet();
     private final long[] answeredRequestMillis;
 
     /** The lowest bound of a peer's process, as such an offset. */
@@ -38,7 +41,11 @@ final class ClockCheck {
     /** The highest log time that the monotonic clock of such a process has reached. */
     private long peerMinLogTime;
 
+    /** The same of any peer, also one without a bound. */
+    private long peerReachedTime;
+
     private long nextRequestMillis;
+    private long handOverMillis;
     private long unboundedMillis;
     private boolean isUnsynchronized;
 
@@ -49,6 +56,7 @@ final class ClockCheck {
         bound = context.timeBound;
         startMillis = context.getNowMillis();
         unboundedMillis = startMillis;
+        handOverMillis = startMillis;
         nextRequestMillis = bound.getMaxElapsedMillis();
         wallOffsets = new long[ReplicaSet.ID_LIMIT];
         isProvenWrong = new boolean[ReplicaSet.ID_LIMIT];
@@ -72,6 +80,8 @@ final class ClockCheck {
             return;
         }
         answeredRequestMillis[from] = response.requestMillis();
+        answeredIds.set(from);
+        peerReachedTime = Math.max(peerReachedTime, response.minLogTime());
         observeWallClock(from, response.wallMillis() + bound.getMaxElapsedMillis() - response.requestMillis());
         if (response.maxLogTime() != UNBOUNDED) {
             long maxLogTime = Math.max(response.maxLogTime(), response.minLogTime());
@@ -94,6 +104,34 @@ final class ClockCheck {
         return isUnsynchronized;
     }
 
+    /** Returns the highest log time that a peer's monotonic clock has reached, or 0. */
+    long getPeerReachedTime() {
+        return peerReachedTime;
+    }
+
+    /** Returns whether a peer has run, without a jump of its wall clock, since log time was established. */
+    boolean hasPeerBound() {
+        return peerBoundOffset != UNBOUNDED;
+    }
+
+    /** Returns whether a connected voter has yet to answer, and is not overdue. */
+    boolean isAwaitingResponse() {
+        return context.getNowMillis() - startMillis < RESPONSE_TIMEOUT_MILLIS
+                && context.getClockVoters().count(id -> context.isKnownConnected(id) && !answeredIds.get(id)) > 0;
+    }
+
+    /** See {@link LogClock#pollHandOver}. A connected voter with a slow disk is no reason: each term delays its answer. */
+    boolean pollHandOver() {
+        boolean isDue = isUnsynchronized
+                && context.getNowMillis() - handOverMillis >= bound.getHandOverDelayMillis()
+                && context.getClockVoters().count(id -> id != context.replicaId && !context.isKnownConnected(id)) > 0;
+        if (isDue) {
+            handOverMillis = context.getNowMillis();
+            bound.recordHandOver();
+        }
+        return isDue;
+    }
+
     /** Returns the established log time, which is at least {@code logTime}, or {@link #NOT_ESTABLISHED}. */
     long findEstablishedTime(long logTime) {
         observeWallClock(context.replicaId, context.getWallMillis());
@@ -104,6 +142,9 @@ final class ClockCheck {
         long maxTime = Math.min(
                 hasMajorityNear(wallBound) ? wallBound : UNBOUNDED,
                 Math.min(bound.getMaxLogTime(), bound.extrapolateOffset(peerBoundOffset)));
+        if (isSuspensionRefuted(logTime)) {
+            maxTime = Math.min(maxTime, logTime + STEP_THRESHOLD_MILLIS);
+        }
         long minTime = Math.max(logTime, Math.min(peerMinLogTime, Math.min(maxTime, wallBound)));
         long nowMillis = context.getNowMillis();
         if (maxTime > minTime + TOLERANCE_MILLIS) {
@@ -124,6 +165,21 @@ final class ClockCheck {
     /** A majority includes a correct clock. The lowest readings form it, so those that are proven wrong count. */
     private long computeWallBound() {
         return bound.extrapolateOffset(context.getClockVoters().getMajorityValue(id -> wallOffsets[id]));
+    }
+
+    /**
+     * Returns whether this process has run since log time was established, and is a majority with the peers whose wall
+     * clocks showed log time both then and now. A jump of its own wall clock was then no suspension, unless theirs stopped
+     * for exactly as long.
+     */
+    private boolean isSuspensionRefuted(long logTime) {
+        return bound.hasKnownEstablishedTime()
+                && context.getClockVoters()
+                        .hasMajority(id -> id == context.replicaId
+                                || (bound.wasClockAccurate(id)
+                                        && answeredIds.get(id)
+                                        && Math.abs(bound.extrapolateOffset(wallOffsets[id]) - logTime)
+                                                <= STEP_THRESHOLD_MILLIS));
     }
 
     private boolean hasMajorityNear(long time) {

@@ -246,6 +246,9 @@ final class Leader implements RoleState {
         if (clock.isOwnClockUnstable()) {
             transferToCurrentFollower();
         }
+        if (clock.pollHandOver()) {
+            transferToRandomFollower();
+        }
         // Under load the following entries have carried this commit by now, which saves a message to each follower.
         for (FollowerProgress follower : followers) {
             follower.awaitCommit(previousTickLastIndex);
@@ -295,6 +298,16 @@ final class Leader implements RoleState {
             if (transferTarget == null && follower.getVotingMatchIndex() == log.getLastIndex()) {
                 startTransfer(follower.getReplicaId());
             }
+        }
+    }
+
+    /** A fixed order could alternate between two replicas that both lack a link. */
+    private void transferToRandomFollower() {
+        List<FollowerProgress> targets =
+                followers.stream().filter(FollowerProgress::canLead).toList();
+        if (transferTarget == null && !targets.isEmpty()) {
+            startTransfer(targets.get(Math.floorMod(context.addJitter(1L << 20), targets.size()))
+                    .getReplicaId());
         }
     }
 

@@ -1,6 +1,7 @@
 package io.cinnabar.consensus;
 
 import io.cinnabar.cluster.ReplicaSet;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * clocks has reached: by at most 1% of the elapsed time, or by a forward step, as after an outage of the whole cluster.
  * It also follows a majority's {@link ClockDrift drift} from the monotonic clock. A minority of wrong clocks can therefore
  * neither expire holds early nor stop their expiry. After an election or a jump of the leader's wall clock, it is not
- * established until a {@link ClockCheck} ends.
+ * established until a {@link ClockCheck} ends. Nor is it while it withholds a step that exceeds the {@link StepLimit}.
  */
 final class LogClock {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogClock.class);
@@ -54,6 +55,8 @@ final class LogClock {
     /** The jumps of this replica's wall clock since log time was last established. */
     private int jumpCount;
 
+    private StepLimit.Verdict stepVerdict = StepLimit.Verdict.ALLOWED;
+
     LogClock(RaftContext context) {
         this.context = context;
         wallReadings = new long[ReplicaSet.ID_LIMIT];
@@ -74,6 +77,9 @@ final class LogClock {
         if (replicaId != context.replicaId) {
             responseMillis[replicaId] = context.getNowMillis();
             drift.observeWallClock(replicaId, wallMillis, round);
+            if (round > 0 && isEstablished()) {
+                context.timeBound.setClockAccurate(replicaId, isNearLogTime(wallMillis));
+            }
         }
     }
 
@@ -88,7 +94,11 @@ final class LogClock {
         ClockCheck firstCheck =
                 new ClockCheck(context, mayFollowOutage ? context.log.getLastLogTime() - IMPLAUSIBLE_LAG_MILLIS : 0);
         check = firstCheck;
-        timeMillis = (double) Math.max(context.getExtrapolatedLogTime(), selectStartReading());
+        timeMillis = (double) context.getExtrapolatedLogTime();
+        long startReading = selectStartReading();
+        if (context.log.getLastLogTime() == 0 || reviewStep(startReading)) {
+            timeMillis = Math.max(timeMillis, (double) startReading);
+        }
         lastNanos = context.getMonotonicNanos();
         lastJumpMillis = context.timeBound.getJumpMillis();
         boolean hasJumped = context.getWallMillis() - wallReadings[context.replicaId] > STEP_THRESHOLD_MILLIS;
@@ -166,8 +176,11 @@ final class LogClock {
             wallMillis = Math.min(wallMillis, selectStartReading());
         }
         long stepMillis = wallMillis - getLogTime();
-        // A single replica has no second clock to tell a jump from a correction.
-        if (stepMillis > STEP_THRESHOLD_MILLIS && !context.isAlone()) {
+        // A single replica has no second clock to tell a jump from a correction, so it steps only at its start.
+        boolean isStepDue = stepMillis > STEP_THRESHOLD_MILLIS && (!context.isAlone() || check != null);
+        if (!reviewStep(isStepDue ? wallMillis : getLogTime())) {
+            pendingDriftMillis = 0;
+        } else if (isStepDue) {
             LOGGER.warn("a majority of wall clocks is ahead, so log time advances by stepMillis={}", stepMillis);
             timeMillis += (double) stepMillis;
             pendingDriftMillis = 0;
@@ -179,12 +192,29 @@ final class LogClock {
         }
         if (check != null) {
             advanceCheck(check);
-        } else {
+        } else if (isEstablished()) {
             context.timeBound.setEstablishedTime(getLogTime());
         }
     }
 
+    /** Returns whether log time may step to {@code targetTime}. Otherwise it is not established until a later call. */
+    private boolean reviewStep(long targetTime) {
+        StepLimit.Verdict verdict = context.timeBound.stepLimit.judgeStep(getLogTime(), targetTime, check);
+        if (verdict == StepLimit.Verdict.WITHHELD && stepVerdict != verdict) {
+            LOGGER.warn(
+                    "requests are refused until the wall clocks are corrected, or `cinnabar confirm-time` confirms their step from logTime={} to wallTime={}",
+                    Instant.ofEpochMilli(getLogTime()),
+                    Instant.ofEpochMilli(targetTime));
+        }
+        stepVerdict = verdict;
+        return verdict == StepLimit.Verdict.ALLOWED;
+    }
+
     private void advanceCheck(ClockCheck pendingCheck) {
+        if (stepVerdict != StepLimit.Verdict.ALLOWED) {
+            pendingCheck.requestReadings();
+            return;
+        }
         boolean wasUnsynchronized = pendingCheck.isUnsynchronized();
         long establishedTime = context.isAlone() ? getLogTime() : pendingCheck.findEstablishedTime(getLogTime());
         if (establishedTime != ClockCheck.NOT_ESTABLISHED) {
@@ -241,14 +271,21 @@ final class LogClock {
     }
 
     ClockState getState() {
-        if (check == null) {
+        if (isEstablished()) {
             return ClockState.ESTABLISHED;
         }
-        return check.isUnsynchronized() ? ClockState.UNSYNCHRONIZED : ClockState.UNKNOWN;
+        return stepVerdict == StepLimit.Verdict.WITHHELD || (check != null && check.isUnsynchronized())
+                ? ClockState.UNSYNCHRONIZED
+                : ClockState.UNKNOWN;
     }
 
     boolean isEstablished() {
-        return check == null;
+        return check == null && stepVerdict == StepLimit.Verdict.ALLOWED;
+    }
+
+    /** Returns true, at growing intervals, while another leader may reach the clocks that this one lacks. */
+    boolean pollHandOver() {
+        return check != null && stepVerdict == StepLimit.Verdict.ALLOWED && check.pollHandOver();
     }
 
     /** Returns whether this replica's wall clock keeps jumping before its peers can refute a suspension. */

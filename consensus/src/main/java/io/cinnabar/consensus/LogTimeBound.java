@@ -2,6 +2,7 @@ package io.cinnabar.consensus;
 
 import io.cinnabar.consensus.RaftMessage.ClockRequest;
 import io.cinnabar.consensus.RaftMessage.ClockResponse;
+import java.util.BitSet;
 
 /**
  * This process's upper bound on the correct log time, which needs no correct wall clock: an established log time, plus
@@ -12,6 +13,10 @@ final class LogTimeBound {
     static final long UNBOUNDED = Long.MAX_VALUE;
 
     private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
+    private static final long MIN_HAND_OVER_DELAY_MILLIS = 2_000;
+    private static final long MAX_HAND_OVER_DELAY_MILLIS = 16_000;
+
+    final StepLimit stepLimit = new StepLimit(this);
 
     private final RaftContext context;
     private final long incarnation;
@@ -25,6 +30,10 @@ final class LogTimeBound {
     /** The forward jumps that the bound includes, and that a backward jump can revert. */
     private long revertibleMillis;
 
+    /** The peers whose wall clocks showed the established log time when they were last read. */
+    private final BitSet accurateClockIds = new BitSet();
+
+    private long handOverDelayMillis = MIN_HAND_OVER_DELAY_MILLIS;
     private long nextRequestMillis;
     private long lastAnsweredMillis = Long.MIN_VALUE;
 
@@ -79,6 +88,24 @@ final class LogTimeBound {
     private void replaceOffset(long newOffsetMillis) {
         offsetMillis = newOffsetMillis;
         revertibleMillis = 0;
+        handOverDelayMillis = MIN_HAND_OVER_DELAY_MILLIS;
+    }
+
+    void setClockAccurate(int peerId, boolean isAccurate) {
+        accurateClockIds.set(peerId, isAccurate);
+    }
+
+    boolean wasClockAccurate(int peerId) {
+        return accurateClockIds.get(peerId);
+    }
+
+    /** Returns how long this replica leads without an established log time before it lets another one try. */
+    long getHandOverDelayMillis() {
+        return handOverDelayMillis;
+    }
+
+    void recordHandOver() {
+        handOverDelayMillis = Math.min(2 * handOverDelayMillis, MAX_HAND_OVER_DELAY_MILLIS);
     }
 
     boolean isLeaderUnsynchronized() {
@@ -126,6 +153,9 @@ final class LogTimeBound {
             unsynchronizedTerm = response.state() == ClockState.UNSYNCHRONIZED ? response.term() : -1;
             if (response.state() == ClockState.ESTABLISHED) {
                 renewBound(response);
+                setClockAccurate(
+                        from,
+                        Math.abs(response.wallMillis() - response.maxLogTime()) <= LogClock.STEP_THRESHOLD_MILLIS);
             }
         }
     }

@@ -23,6 +23,7 @@ import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -522,6 +523,11 @@ public final class Raft {
         return context.getRole() instanceof Leader leader
                 ? leader.getClockState() == ClockState.UNSYNCHRONIZED
                 : context.timeBound.isLeaderUnsynchronized();
+    }
+
+    /** Lets this process, whenever it leads, exceed the {@link StepLimit} for a time up to {@code validity} after {@code wallMillis}. */
+    public void confirmTime(long wallMillis, Duration validity) {
+        context.timeBound.stepLimit.confirmTime(wallMillis, validity);
     }
 
     /** Returns the last committed index in the local log. It may exceed {@link #getSyncedIndex}. */

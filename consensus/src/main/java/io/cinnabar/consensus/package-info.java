@@ -48,7 +48,11 @@
  *       One of them is right
  *   <li>An earlier established log time, plus the time since on a running replica whose wall clock has not jumped
  *       ahead: That process has lived through the interval. So one wrong clock stops nothing, also in a bare majority
+ *   <li>The same on a leader whose wall clock has jumped, if the clocks of a majority with it showed that time before
+ *       and still do: A suspension would have had to stop all of them
  * </ul>
+ *
+ * <p>A step beyond the {@link io.cinnabar.consensus.StepLimit} is withheld, and log time is not established meanwhile.
  *
  * <p>Without one, every replica refuses commands and reads with {@code CLOCK_UNSYNCHRONIZED}. That takes an outage or
  * suspension of all replicas, after which no majority of right clocks runs. After a restart, a clock that is over a

@@ -363,6 +363,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         proposals.register(router);
         maintenance.getMemoryMonitor().register(router);
         peerCommits.register(router);
+        TimeConfirmation.register(registry, environment.fileSystem(), raft);
         router.addConnectionListener(peerId -> {
             if (peerId == raft.getLeaderId()) {
                 commands.resendAll(environment.getNanos());

@@ -5,6 +5,7 @@ import io.cinnabar.cli.support.Table;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -19,8 +20,7 @@ public final class DigestsCommand extends AdminCommand {
     protected int run() throws IOException, InterruptedException {
         ClusterAdministrator.DigestComparison comparison =
                 createAdministrator(Duration.ofMinutes(1)).compareDigests();
-        boolean isVerified =
-                !comparison.hasMismatch() && comparison.missingReplicaIds().isEmpty();
+        boolean isVerified = comparison.isVerified();
         if (isJson) {
             getOut().println(Json.formatMerged(Map.of("verified", isVerified), comparison));
         } else {
@@ -29,14 +29,19 @@ public final class DigestsCommand extends AdminCommand {
             comparison.missingReplicaIds().forEach(replicaId -> table.addRow(replicaId, "no answer"));
             table.print(getOut());
             getOut().printf(
-                            "%d digests %s at position %d%s%n",
+                            "%d digests %s at position %d%s%s%n",
                             comparison.digests().size(),
                             comparison.hasMismatch() ? "DIFFER" : "are equal",
                             comparison.position(),
-                            comparison.missingReplicaIds().isEmpty()
-                                    ? ""
-                                    : "; replicas %s are not verified".formatted(comparison.missingReplicaIds()));
+                            formatReplicas(comparison.missingReplicaIds(), "are not verified"),
+                            formatReplicas(
+                                    comparison.repairedReplicaIds(),
+                                    "found a wrong digest or DAMAGE, and began a repair"));
         }
         return isVerified ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private static String formatReplicas(List<Integer> replicaIds, String finding) {
+        return replicaIds.isEmpty() ? "" : "; replicas %s %s".formatted(replicaIds, finding);
     }
 }

@@ -1,6 +1,7 @@
 package io.cinnabar.cli.server;
 
 import io.cinnabar.migration.ClusterMigration;
+import io.cinnabar.replica.TimeConfirmation;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
@@ -52,6 +53,7 @@ public final class MigrateCommand implements Callable<Integer> {
         }
         int convertedCount =
                 new ClusterMigration(acceptsDataLoss, retries.getNowMillis()).convertDirectories(identities);
+        identities.keySet().forEach(files -> TimeConfirmation.writeFile(files, System.currentTimeMillis()));
         PrintWriter out = spec.commandLine().getOut();
         out.printf("Directories converted: %d; already current: %d.%n", convertedCount, paths.size() - convertedCount);
         List<Integer> otherIds = IntStream.rangeClosed(

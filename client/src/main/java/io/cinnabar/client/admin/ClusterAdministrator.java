@@ -8,18 +8,16 @@ import io.cinnabar.protocol.admin.MembershipStatus;
 import io.cinnabar.protocol.admin.MembershipStatus.Phase;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.SalesState;
-import io.cinnabar.protocol.admin.StateDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +37,9 @@ public final class ClusterAdministrator {
     /** A replica verifies one file of details in far less time. */
     private static final long VERIFY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A confirmation is sent in minutes, and allows a step to within 15 minutes of its time. */
+    private static final Duration MAX_CONFIRMATION_ERROR = Duration.ofMinutes(16);
+
     private final CinnabarClient client;
     private final Duration timeout;
 
@@ -47,11 +48,20 @@ public final class ClusterAdministrator {
      *
      * @param digests by replica id, in hexadecimal
      * @param missingReplicaIds the replicas that did not report that digest within the timeout
+     * @param repairedReplicaIds the replicas that began a repair meanwhile, which discards their digests
      */
     public record DigestComparison(
-            long index, long position, Map<Integer, String> digests, List<Integer> missingReplicaIds) {
+            long index,
+            long position,
+            Map<Integer, String> digests,
+            List<Integer> missingReplicaIds,
+            List<Integer> repairedReplicaIds) {
         public boolean hasMismatch() {
             return new HashSet<>(digests.values()).size() > 1;
+        }
+
+        public boolean isVerified() {
+            return !hasMismatch() && missingReplicaIds.isEmpty() && repairedReplicaIds.isEmpty();
         }
     }
 
@@ -263,40 +273,36 @@ public final class ClusterAdministrator {
 
     /** Makes every replica compute its digest at one new position. */
     public DigestComparison compareDigests() throws InterruptedException {
-        long earlierIndex = sendToLeader(AdminRequest.COMPUTE_DIGEST).commitIndex();
-        List<MemberStatus> members = pollUntil(polled -> findComparison(polled, earlierIndex)
-                .filter(comparison ->
-                        comparison.digests().size() == streamAnswers(polled).count())
-                .isPresent());
-        return findComparison(members, earlierIndex)
-                .orElseThrow(() -> createTimeoutError("no replica computed a digest"));
+        List<MemberStatus> earlierMembers = getStatuses();
+        DigestRound round =
+                new DigestRound(sendToLeader(AdminRequest.COMPUTE_DIGEST).commitIndex(), earlierMembers);
+        pollUntil(members -> round.addStatuses(members).isFinished());
+        return round.findComparison().orElseThrow(() -> createTimeoutError("no replica computed a digest"));
     }
 
-    /** Returns the digests at the index above {@code earlierIndex} that the most replicas report. */
-    private static Optional<DigestComparison> findComparison(List<MemberStatus> members, long earlierIndex) {
-        Map<Long, Map<Integer, StateDigest>> digestsByIndex = new TreeMap<>();
-        streamAnswers(members)
-                .forEach(status -> status.digests().stream()
-                        .filter(digest -> digest.index() > earlierIndex)
-                        .forEach(digest -> digestsByIndex
-                                .computeIfAbsent(digest.index(), index -> new TreeMap<>())
-                                .put(status.replicaId(), digest)));
-        return digestsByIndex.values().stream()
-                .max(Comparator.comparingInt(Map::size))
-                .map(digests -> {
-                    StateDigest first = digests.values().iterator().next();
-                    Map<Integer, String> texts = new TreeMap<>();
-                    digests.forEach((replicaId, digest) ->
-                            texts.put(replicaId, HexFormat.of().toHexDigits(digest.digest())));
-                    return new DigestComparison(
-                            first.index(),
-                            first.position(),
-                            texts,
-                            members.stream()
-                                    .map(MemberStatus::replicaId)
-                                    .filter(id -> !digests.containsKey(id))
-                                    .toList());
-                });
+    /**
+     * Allows log time the large step to the wall clocks that it has withheld, provided that they show about {@code time}.
+     * Returns the log time once a replica serves at about that time.
+     */
+    public Instant confirmTime(Instant time) throws InterruptedException {
+        AdminRequest request = AdminRequest.createTimeConfirmation(time);
+        Function<List<MemberStatus>, Optional<Instant>> finder = members -> streamAnswers(members)
+                .filter(ReplicaStatus::isServing)
+                .map(status -> Instant.ofEpochMilli(status.logTime()))
+                .filter(logTime -> Duration.between(time, logTime).abs().compareTo(MAX_CONFIRMATION_ERROR) <= 0)
+                .findAny();
+        // A confirmation holds in one process, and the leader may change.
+        List<MemberStatus> last = pollUntil(members -> {
+            streamAnswers(members)
+                    .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
+                    .forEach(status ->
+                            client.administer(status.replicaId(), request).join());
+            return finder.apply(members).isPresent();
+        });
+        return finder.apply(last)
+                .orElseThrow(() -> createTimeoutError(
+                        "a majority of the wall clocks must show time=%s, but log time did not reach it"
+                                .formatted(time)));
     }
 
     /** Returns the leader's status from before the request. */

@@ -2,6 +2,7 @@ package io.cinnabar.protocol.admin;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -32,10 +33,12 @@ public record AdminRequest(Action action, int argument, List<Integer> voterIds) 
         /** Makes a voter refuse a reader for ever. The answer follows once that is stored. */
         REMOVE_READER,
         /** Makes the leader begin or cancel a change of membership. The argument is {@link MembershipStatus#changeCount}. */
-        CHANGE_VOTERS;
+        CHANGE_VOTERS,
+        /** Allows a large step of log time to about the argument, in minutes since the epoch, while this process leads. */
+        CONFIRM_TIME;
 
         private boolean hasWideArgument() {
-            return this == VERIFY_DETAILS || this == REMOVE_READER || this == CHANGE_VOTERS;
+            return this == VERIFY_DETAILS || this == REMOVE_READER || this == CHANGE_VOTERS || this == CONFIRM_TIME;
         }
     }
 
@@ -49,6 +52,14 @@ public record AdminRequest(Action action, int argument, List<Integer> voterIds) 
 
     public static AdminRequest createVoterChange(int changeCount, List<Integer> voterIds) {
         return new AdminRequest(Action.CHANGE_VOTERS, changeCount, voterIds);
+    }
+
+    public static AdminRequest createTimeConfirmation(Instant time) {
+        long minutes = time.getEpochSecond() / 60;
+        if (minutes <= 0 || minutes > Integer.MAX_VALUE) {
+            throw new IllegalArgumentException("time=%s is not between the years 1970 and 6053".formatted(time));
+        }
+        return new AdminRequest(Action.CONFIRM_TIME, (int) minutes);
     }
 
     public static AdminRequest decode(ByteReader reader) {

@@ -15,8 +15,7 @@ public enum SalesState {
     DISK_FULL("the disk is almost full; reads work, and cancellations while the log has space"),
     CERTIFICATE_EXPIRED("a certificate has expired, so clients that check it cannot connect"),
     OVERLOADED("execution lags behind the log"),
-    CLOCK_UNSYNCHRONIZED(
-            "the wall clocks disagree about the length of an outage; correct them, or start the replicas that are down"),
+    CLOCK_UNSYNCHRONIZED("the wall clocks disagree with each other or with log time; see the replicas' warnings"),
     STALLED("there is a leader, but no log entry is being committed and applied"),
     NO_LEADER("there is no leader"),
     RECOVERING("recovery has not finished"),

@@ -2,6 +2,7 @@ package io.cinnabar.replica.status;
 
 import io.cinnabar.consensus.Raft;
 import io.cinnabar.consensus.RaftSettings;
+import io.cinnabar.consensus.StepLimit;
 import io.cinnabar.consensus.VotingState;
 import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.Refusal;
@@ -40,6 +41,7 @@ public final class HealthMonitor {
     private final StallDetector execution;
     private volatile LongSupplier certificateExpiryMillis = () -> ReplicaHealth.NO_CERTIFICATE;
     private volatile LongSupplier residentBytes = () -> 0;
+    private long logTime;
     private boolean isDiskStalled;
     private boolean isExecutionStalled;
     private SalesState loggedSales = SalesState.RECOVERING;
@@ -84,6 +86,7 @@ public final class HealthMonitor {
         }
         isExecutionStalled = execution.checkStall(
                 true, engine.isStarted() ? engine.getAppliedPoint().index() : 0, nowNanos);
+        logTime = engine.isStarted() ? engine.getDispatchedPoint().logTime() : 0;
         SalesState sales = computeSalesState();
         // Under overload the refusal changes many times a second.
         if (sales != loggedSales && sales != SalesState.OVERLOADED) {
@@ -126,9 +129,20 @@ public final class HealthMonitor {
 
     /** Every replica names its own clock, so the cluster's status lists them all. */
     public @Nullable String findClockWarning() {
-        return requests.getRefusal() == Refusal.CLOCK_UNSYNCHRONIZED
-                ? "Its wall clock shows %s.".formatted(Instant.ofEpochSecond(wallClock.getAsLong() / 1_000))
-                : null;
+        long wallMillis = wallClock.getAsLong();
+        long maxOffsetMillis = StepLimit.WHILE_RUNNING.toMillis();
+        String advice;
+        if (logTime - wallMillis > maxOffsetMillis) {
+            advice = "If that is right, log time is ahead: see \"Wrong clocks\" in docs/operations.md.";
+        } else if (requests.getRefusal() != Refusal.CLOCK_UNSYNCHRONIZED) {
+            return null;
+        } else if (wallMillis - logTime > maxOffsetMillis) {
+            advice = "Correct it if it is wrong. If a majority of the clocks is right, run `cinnabar confirm-time`.";
+        } else {
+            advice = "Correct the wrong clocks, or start the replicas that are down.";
+        }
+        return "Its wall clock shows %s, and log time is %s. %s"
+                .formatted(Instant.ofEpochSecond(wallMillis / 1_000), Instant.ofEpochSecond(logTime / 1_000), advice);
     }
 
     private SalesState computeSalesState() {
@@ -138,7 +152,9 @@ public final class HealthMonitor {
             return SalesState.CERTIFICATE_EXPIRED;
         } else if (refusal == Refusal.NO_LEADER) {
             return SalesState.NO_LEADER;
-        } else if (refusal == Refusal.CLOCK_UNSYNCHRONIZED) {
+        } else if (refusal == Refusal.CLOCK_UNSYNCHRONIZED
+                || logTime - wallClock.getAsLong() > StepLimit.AFTER_OUTAGE.toMillis()) {
+            // So far ahead, requests are executed, but every timed key has expired and sales close days early.
             return SalesState.CLOCK_UNSYNCHRONIZED;
         } else if (refusal == Refusal.DRAINING) {
             return SalesState.DRAINING;

@@ -3,6 +3,7 @@ package io.cinnabar.server.config;
 import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.cluster.SiteLayout;
+import io.cinnabar.replica.TimeConfirmation;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.server.security.TlsMarker;
@@ -71,6 +72,7 @@ public final class ClusterFormatter {
             }
             if (initialState != null) {
                 initialState.write(replicaId, dataDirectory);
+                TimeConfirmation.writeFile(dataDirectory, System.currentTimeMillis());
             }
         }
         SiteFile.write(directory, sites);

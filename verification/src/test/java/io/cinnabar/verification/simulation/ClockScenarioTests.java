@@ -2,11 +2,13 @@ package io.cinnabar.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
@@ -40,5 +42,33 @@ class ClockScenarioTests {
             scenario.startAll();
             scenario.checkProgress();
         }
+    }
+
+    @ForEachClusterSize
+    void yearThatAllClocksJumpIsWithheldUntilItIsConfirmedAndThenWarnedOf(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount)) {
+            SimulatedMachine leader = scenario.getLeader();
+            scenario.getMachines()
+                    .forEach(machine ->
+                            machine.setWallOffsetMillis(Duration.ofDays(365).toMillis()));
+            scenario.runMillis(3_000);
+            assertThat(evaluateHealth(scenario).sales()).isEqualTo(SalesState.CLOCK_UNSYNCHRONIZED);
+            assertThat(evaluateHealth(scenario).warnings()).anyMatch(warning -> warning.contains("confirm-time"));
+
+            leader.administer(AdminRequest.createTimeConfirmation(Instant.ofEpochMilli(leader.getWallMillis())));
+            scenario.runMillis(3_000);
+            assertThat(evaluateHealth(scenario).sales()).isEqualTo(SalesState.RUNNING);
+
+            scenario.getMachines().forEach(machine -> machine.setWallOffsetMillis(0));
+            scenario.runMillis(1_000);
+            assertThat(evaluateHealth(scenario).sales()).isEqualTo(SalesState.CLOCK_UNSYNCHRONIZED);
+            assertThat(evaluateHealth(scenario).warnings()).anyMatch(warning -> warning.contains("log time is ahead"));
+        }
+    }
+
+    private static ClusterHealth evaluateHealth(Scenario scenario) {
+        List<SimulatedMachine> machines = scenario.getMachines();
+        return ClusterHealth.evaluate(
+                machines.stream().map(SimulatedMachine::getStatus).toList(), machines.size(), Instant.EPOCH);
     }
 }

@@ -32,8 +32,11 @@ class DigestWitnessScenarioTests {
                 scenario.waitUntil(copy::isServing);
             }
 
+            long earlierIndex = scenario.getLastIndex();
             computeDigests(scenario);
+            scenario.runMillis(3000);
 
+            assertThat(copy.getStatus().digests()).anyMatch(digest -> digest.index() > earlierIndex);
             assertThat(scenario.getMachines()).allMatch(machine -> getRepairCount(machine) == 0);
             assertThat(correct.isServing()).isTrue();
         }
