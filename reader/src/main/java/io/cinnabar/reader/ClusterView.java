@@ -111,6 +111,8 @@ final class ClusterView {
         candidates.addAll(followers);
         candidates.addAll(readers.reversed());
         candidates.sort(Comparator.comparing(candidate -> !candidate.isLocal()));
+        // A rejoining reader may have taken this one's subscription, and already publishes the log that it receives.
+        listReaders(_ -> true).stream().filter(reader -> reader.id() < readerId).forEach(candidates::add);
         candidates.addAll(listVoters());
         return candidates.stream().map(Candidate::id).distinct().toList();
     }

@@ -132,6 +132,13 @@ public final class PayloadDistributor {
         }
         int[] relayMasks = createRelayMasks();
         IntPredicate isTarget = peerId -> (message.relayMask() & (1 << peerId)) != 0;
+        if (isTarget.test(membership.getReplicaId())) {
+            // This replica shares a target's bit, so a further relay could return the proposal without end.
+            pathsByPeerId.listValues().stream()
+                    .filter(path -> isTarget.test(path.peerId))
+                    .forEach(path -> send(path, message.proposal(), /* relayMask= */ 0));
+            return;
+        }
         for (PayloadPath path :
                 gateways.selectPaths(pathsByPeerId.listValues(), isTarget, Raft.NO_REPLICA, relayMasks)) {
             send(path, message.proposal(), relayMasks[path.peerId]);

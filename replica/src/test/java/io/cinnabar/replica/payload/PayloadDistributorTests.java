@@ -3,7 +3,10 @@ package io.cinnabar.replica.payload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.cinnabar.cluster.CurrentMembership;
+import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.cluster.Site;
 import io.cinnabar.cluster.Topology;
 import io.cinnabar.consensus.Raft;
@@ -42,6 +45,22 @@ class PayloadDistributorTests implements PeerTransport {
 
         assertThat(distribute()).isEqualTo(Map.of(2, 0, 3, 0, 4, 0));
         assertThat(distribute()).isEqualTo(Map.of(2, 0, 3, 0, 4, 0));
+    }
+
+    @Test
+    void relayEndsAmongIdsThatShareABitOfTheMask() {
+        Membership membership = Membership.createInitial(3).requestVoters(1, ReplicaSet.copyOf(List.of(1, 33, 65)));
+        Topology topology = new Topology(new CurrentMembership(1, membership), new Site("a", 0));
+        for (int peerId : List.of(33, 65)) {
+            topology.setSite(peerId, new Site("b", 0));
+            topology.setStage(peerId, Topology.Stage.COMPLETE);
+        }
+
+        new PayloadDistributor(topology, this, () -> nowNanos)
+                .receive(33, new SharedProposal(1, 0, 1 << 1, PROPOSAL), 0);
+
+        assertThat(hops).extracting(Hop::peerId).containsExactly(33, 65);
+        assertThat(hops).allMatch(hop -> hop.message().relayMask() == 0);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.CurrentMembership;
+import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.cluster.Site;
 import io.cinnabar.cluster.Topology;
@@ -50,6 +51,7 @@ class ProposalRouterTests implements PeerTransport {
     private static final int REPLICA_COUNT = 5;
 
     private final List<Integer> receiverIds = new ArrayList<>();
+    private PeerMessageType lastMessageType;
     private ClusterVersion version =
             new ClusterVersion(new VersionRange(FormatVersion.CURRENT, FormatVersion.CURRENT), _ -> {});
 
@@ -66,6 +68,18 @@ class ProposalRouterTests implements PeerTransport {
         createRouter(createFollower(), ORIGIN_ID, REPLICA_COUNT, payloads).propose(EntryType.COMMANDS, payload);
 
         assertThat(receiverIds).containsExactly(LEADER_ID, 3, 5);
+    }
+
+    @Test
+    void overduePayloadGoesToTheLeaderOnTheControlConnection() {
+        byte[] payload =
+                Arrays.copyOf(new CommandBatch.Builder().build(7, 1), RequestSettings.DEFAULT.sharedPayloadBytes());
+
+        createRouter(createFollower(), ORIGIN_ID, REPLICA_COUNT, createResolver(ORIGIN_ID))
+                .proposeDirectly(payload);
+
+        assertThat(receiverIds).containsExactly(LEADER_ID);
+        assertThat(lastMessageType).isEqualTo(PeerMessageType.PROPOSAL);
     }
 
     @Test
@@ -214,6 +228,7 @@ class ProposalRouterTests implements PeerTransport {
     @Override
     public void sendControl(int peerId, byte[] message) {
         receiverIds.add(peerId);
+        lastMessageType = new ByteReader(message).readEnum(PeerMessageType.values());
     }
 
     @Override
