@@ -1,4 +1,4 @@
-# A seller can make another seller's predictable key fail (open)
+# A seller can make another seller's predictable key fail
 
 **Found by:** a model's reading of [the fix for forged results](client-forged-keyed-result.md), reproduced by a test.
 
@@ -11,9 +11,9 @@ got `duplicate-booking`. Through the binary protocol a seller can likewise store
 (`IdempotencyKeyTests.anUpperCaseUuidOfAnEarlierReleaseFindsItsResultOrItsBooking` got 201), so it was undone. Both tests start from a booking under the key's id and no
 result under the key, and need opposite answers. A refused sale is the lesser error.
 
-**Why it is open:** Ids would have to depend on a secret that sellers cannot read and that survives a restore, so on new replicated
+**Why it stayed open until [format version 8](../key-owners.md):** Ids would have to depend on a secret that sellers cannot read and that survives a restore, so on new replicated
 state. Every key would still have to be looked up under its public id, or the retries of keys that commit 8a3e90a used would sell again. A booking does
 not record who made it or when, so one that a seller puts under that id equals an earlier sale whose result is gone, and must refuse the
 request. A secret could therefore protect only clusters that start empty. Random UUID keys are not affected.
 
-**Test:** `IdempotencyKeyTests.aSellerCannotMakeThePredictableKeyOfAnotherFail` is expected to fail.
+**Test:** `IdempotencyKeyTests.aSellerCannotMakeThePredictableKeyOfAnotherFail`.

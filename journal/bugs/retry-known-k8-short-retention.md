@@ -20,3 +20,7 @@ hardly any new one needs several bits for each, so it cannot be bounded. The ret
 
 **Cost:** By the formula, long-lived rejections can take 1.5 GiB instead of 0.8, and commands on departures 3 GiB. They count
 against the retention of sales. Not measured.
+
+**From format version 8,** a rejection under an opaque key also leaves a record on its departures, so a retry after its result is gone gets `REQUEST_ID_REUSED` and does not sell
+(`KeyRetentionTests.aRejectedSaleIsNotAcceptedAfterItsResultIsGone`). Only a departure's first 1,048,576 records can be rejections: without that bound, a sold-out train would fill the
+budget for opaque ids, and stop those sales everywhere for months. Keeping the results for 30 days was rejected for the same reason. A rejection of a name declares no departure, and leaves none.

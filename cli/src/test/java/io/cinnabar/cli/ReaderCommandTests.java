@@ -11,14 +11,23 @@ import io.cinnabar.client.ClientSettings;
 import io.cinnabar.client.admin.ReaderAdministrator;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.localcluster.EmbeddedCluster;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Query;
+import io.cinnabar.protocol.wire.Frame;
+import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.server.AbstractServer;
 import io.cinnabar.server.ReaderServer;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReaderDirectories;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -57,6 +66,32 @@ class ReaderCommandTests {
     void stopCluster() {
         client.close();
         servers.forEach(AbstractServer::close);
+    }
+
+    @Test
+    void aTokenCheckThatCannotNameReadersIsRefusedOnceThereIsOne() throws IOException {
+        assertThat(sendFormerTokenCheck()).isEqualTo(FrameType.TOKEN_CHECK);
+
+        addReader(3);
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> sendFormerTokenCheck() == FrameType.ERROR);
+    }
+
+    /** Sends the request of release 0.2.0, and returns the type of the response. */
+    private FrameType sendFormerTokenCheck() throws IOException {
+        byte[] payload =
+                new ByteWriter().writeString("0".repeat(64)).writeBoolean(true).finish();
+        SslContext tls = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(directory.resolve("ca.pem").toFile())
+                .build();
+        try (Socket socket = ((JdkSslContext) tls).context().getSocketFactory().createSocket()) {
+            socket.connect(addresses.getFirst().resolveClientAddress());
+            ByteWriter frame = new ByteWriter().writeInt(payload.length).writeEnum(FrameType.TOKEN_CHECK);
+            socket.getOutputStream().write(frame.writeInt(0).writeBytes(payload).finish());
+            return new ByteReader(socket.getInputStream().readNBytes(Frame.HEADER_BYTES), Integer.BYTES, 1)
+                    .readEnum(FrameType.values());
+        }
     }
 
     @Test

@@ -9,10 +9,13 @@ import io.cinnabar.client.ClientSettings;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.protocol.admin.ReplicaStatus;
+import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.EventType;
+import io.cinnabar.protocol.inventory.Parts;
 import io.cinnabar.protocol.inventory.Stop;
 import io.cinnabar.server.AbstractServer;
 import io.cinnabar.server.ReaderServer;
@@ -39,6 +42,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Extends {@link StoredFormatTests} to what one replica does not store. A fixture has a cluster in which replica 4 has
@@ -119,6 +123,7 @@ class StoredClusterTests {
     /** A later release may add fields. */
     private static void assertHasFields(JsonNode actual, JsonNode expected, String path) {
         if (expected.isObject()) {
+            markPartialReference(expected);
             expected.forEachEntry((name, value) -> assertHasFields(actual.path(name), value, path + "/" + name));
         } else if (expected.isArray()) {
             assertThat(actual.size()).as(path).isEqualTo(expected.size());
@@ -127,6 +132,19 @@ class StoredClusterTests {
             }
         } else {
             assertThat((Object) actual).as(path).isEqualTo(expected);
+        }
+    }
+
+    /** Release 0.3.0 gave the reference in an event of one departure its exact coaches, so it passed for a complete one. */
+    private static void markPartialReference(JsonNode event) {
+        if (event.path("booking") instanceof ObjectNode booking
+                && event.has("cursor")
+                && EventType.valueOf(event.get("type").asString()).isPerDeparture()) {
+            BookingReference recorded =
+                    BookingReference.parse(booking.get("reference").asString());
+            BookingReference.Key key =
+                    new BookingReference.Key(recorded.keys().getFirst().segmentKey(), Parts.ALL_COACHES);
+            booking.put("reference", new BookingReference(recorded.id(), List.of(key)).toString());
         }
     }
 

@@ -6,9 +6,11 @@ import io.cinnabar.client.transport.FramedConnection;
 import io.cinnabar.client.transport.Transport;
 import io.cinnabar.protocol.wire.Addresses;
 import io.cinnabar.protocol.wire.ClientHello;
+import io.cinnabar.protocol.wire.ConnectionError;
 import io.cinnabar.protocol.wire.ConnectionException;
 import io.cinnabar.protocol.wire.Frame;
 import io.cinnabar.protocol.wire.FrameType;
+import io.cinnabar.protocol.wire.TokenProof;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,9 +18,11 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.util.HashMap;
 import java.util.List;
@@ -129,8 +133,7 @@ final class ClientDriver implements Network {
                 Transport.tryExecute(eventLoop, () -> handleClosed(endpoint, connecting.cause()));
                 return;
             }
-            connection.writeFrame(
-                    FrameType.HELLO, ClientHello.ACCEPTS_LOAD | ClientHello.ACCEPTS_READERS, hello.encode());
+            connection.sendHello(hello);
             connection.whenClosed(() -> handleClosed(endpoint, connection.getCloseCause()));
         });
         advance(); // Connects the endpoints of the name's other addresses.
@@ -215,6 +218,33 @@ final class ClientDriver implements Network {
         Connection(Channel channel, Endpoint endpoint) {
             super(channel);
             this.endpoint = endpoint;
+        }
+
+        /** A former member still has a valid certificate, so a token that has a key is never sent. */
+        void sendHello(ClientHello hello) {
+            SslHandler tls = channel.pipeline().get(SslHandler.class);
+            if (tls == null || !TokenProof.hasKey(hello.token())) {
+                writeHello(hello);
+                return;
+            }
+            tls.handshakeFuture().addListener(handshake -> {
+                if (!handshake.isSuccess()) {
+                    abort(handshake.cause());
+                    return;
+                }
+                try {
+                    TokenProof proof = TokenProof.create(
+                            hello.token(), tls.engine().getSession().getPeerCertificates()[0]);
+                    writeHello(new ClientHello(hello.clusterId(), proof.format()));
+                } catch (GeneralSecurityException | IOException | RuntimeException failure) {
+                    abort(new ConnectionException(
+                            ConnectionError.Code.UNAUTHENTICATED, "cannot prove the token: " + failure));
+                }
+            });
+        }
+
+        private void writeHello(ClientHello hello) {
+            writeFrame(FrameType.HELLO, ClientHello.ACCEPTS_LOAD | ClientHello.ACCEPTS_READERS, hello.encode());
         }
 
         @Override

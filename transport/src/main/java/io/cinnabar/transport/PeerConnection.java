@@ -39,6 +39,8 @@ final class PeerConnection extends FramedConnection {
     /** Counts ticks and not time, so that a process that was paused does not take its own pause for silence. */
     private int silentTickCount;
 
+    private int sentRevocationCount;
+
     private PeerConnection(Channel channel, NettyPeerTransport transport, @Nullable Lane dialler) {
         super(channel);
         this.transport = transport;
@@ -114,7 +116,9 @@ final class PeerConnection extends FramedConnection {
             transport.handOverReader(channel, payload);
             stopTicker();
             channel.pipeline().remove(this);
-        } else if (lane == null || type != FrameType.PING) {
+        } else if (lane != null && type == FrameType.PING) {
+            transport.getSecurity().getRevokedTokens().receiveHashes(payload);
+        } else {
             throw createUnexpectedFrameError(type);
         }
     }
@@ -187,8 +191,18 @@ final class PeerConnection extends FramedConnection {
         lane = target;
         silentTickCount = 0;
         setFrameLimits(PeerTransport.MAX_MESSAGE_BYTES, PeerTransport.MAX_MESSAGE_BYTES);
+        sendRevocations(target);
         target.addConnection(this);
         announceChanges();
+    }
+
+    private void sendRevocations(Lane target) {
+        if (target.index == Lane.CONTROL_INDEX) {
+            sentRevocationCount = transport
+                    .getSecurity()
+                    .getRevokedTokens()
+                    .sendHashes(sentRevocationCount, hashes -> writeFrame(FrameType.PING, 0, hashes));
+        }
     }
 
     private void startTicker() {
@@ -207,8 +221,11 @@ final class PeerConnection extends FramedConnection {
         if (++silentTickCount > TICKS_PER_SILENCE_TIMEOUT) {
             abort(new IOException("nothing received for silenceTimeout="
                     + transport.getSettings().silenceTimeout()));
-        } else if (lane != null && getUnsentBytes() == 0) {
-            writeFrame(FrameType.PING, 0, NO_PAYLOAD);
+        } else if (lane != null) {
+            sendRevocations(lane);
+            if (getUnsentBytes() == 0) {
+                writeFrame(FrameType.PING, 0, NO_PAYLOAD);
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ import io.cinnabar.cluster.PeerTransport;
 import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.ReaderHello;
+import io.cinnabar.protocol.wire.ReaderIds;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.concurrent.Future;
@@ -45,6 +46,7 @@ final class ReaderConnection extends FramedConnection {
     private boolean isJoined;
     private int silentTickCount;
     private int idleTickCount;
+    private int sentRevocationCount;
 
     private ReaderConnection(
             Channel channel, NettyReaderTransport transport, @Nullable ReaderLink dialler, int laneIndex) {
@@ -133,8 +135,11 @@ final class ReaderConnection extends FramedConnection {
             }
         } else if (!hasReceivedHello && type == FrameType.READER_HELLO) {
             handleHello(ReaderHello.decode(payload));
-        } else if (!isJoined || type != FrameType.PING) {
+        } else if (link == null || !isJoined || type != FrameType.PING) {
             throw createUnexpectedFrameError(type);
+        } else if (!ReaderIds.isReader(link.peerId)) {
+            // A reader's key is less protected than a voter's, so it cannot revoke a token.
+            transport.getSecurity().getRevokedTokens().receiveHashes(payload);
         }
     }
 
@@ -181,7 +186,17 @@ final class ReaderConnection extends FramedConnection {
         isJoined = true;
         silentTickCount = 0;
         setFrameLimits(PeerTransport.MAX_MESSAGE_BYTES, PeerTransport.MAX_MESSAGE_BYTES);
+        sendRevocations();
         target.addConnection(this);
+    }
+
+    private void sendRevocations() {
+        if (laneIndex == ReaderLink.CONTROL_INDEX) {
+            sentRevocationCount = transport
+                    .getSecurity()
+                    .getRevokedTokens()
+                    .sendHashes(sentRevocationCount, hashes -> writeFrame(FrameType.PING, 0, hashes));
+        }
     }
 
     private void startTicker() {
@@ -200,6 +215,7 @@ final class ReaderConnection extends FramedConnection {
         if (++silentTickCount > MAX_SILENT_TICK_COUNT || (isControl && ++idleTickCount > MAX_IDLE_TICK_COUNT)) {
             abort(new IOException("the connection is silent or idle"));
         } else if (link != null && isJoined) {
+            sendRevocations();
             if (getUnsentBytes() == 0) {
                 writeFrame(FrameType.PING, 0, NO_PAYLOAD);
             }

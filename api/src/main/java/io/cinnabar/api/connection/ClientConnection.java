@@ -24,6 +24,7 @@ import io.cinnabar.protocol.wire.Welcome;
 import io.cinnabar.replica.request.RefusalTimer;
 import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.transport.security.Authenticator;
+import io.cinnabar.transport.security.TokenIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -50,7 +51,7 @@ final class ClientConnection extends FramedConnection {
     private static final int MIN_LOAD_CHANGE = 4;
 
     /** The outcome of the handshake, and the authenticator that gave it. */
-    private record Session(String token, String tokenName, Role role, Authenticator authenticator) {}
+    private record Session(TokenIdentity token, String tokenName, Role role, Authenticator authenticator) {}
 
     private final ClientListener.Context context;
     private final ConnectionSupervisor supervisor;
@@ -136,6 +137,10 @@ final class ClientConnection extends FramedConnection {
             response.writeInt(context.replicaId())
                     .writeSizedBytes(context.handler().getReaders().encode())
                     .writeSizedBytes(context.listMembers().encode());
+        } else if (!context.handler().getReaders().readers().isEmpty()) {
+            // The sender would take the voters' answers for those of all replicas.
+            throw new ConnectionException(
+                    Code.UNSUPPORTED_VERSION, "this command line cannot ask the cluster's readers; upgrade it");
         }
         return response.finish();
     }
@@ -207,7 +212,7 @@ final class ClientConnection extends FramedConnection {
                     Code.WRONG_CLUSTER,
                     "expected clusterId=%s, but clusterId=%s".formatted(hello.clusterId(), context.clusterId()));
         }
-        Session established = authenticate(hello.token());
+        Session established = authenticate(TokenIdentity.fromHello(hello.token(), channel));
         session = established;
         setFrameLimits(Frame.MAX_REQUEST_BYTES, MAX_EAGER_BYTES);
         announcedMembers = context.listMembers();
@@ -232,12 +237,13 @@ final class ClientConnection extends FramedConnection {
         return refreshed;
     }
 
-    private Session authenticate(String token) {
+    private Session authenticate(TokenIdentity token) {
         Authenticator authenticator = context.security().getAuthenticator();
         Role role = authenticator.findRole(token);
         if (role == null) {
             throw new ConnectionException(
-                    Code.UNAUTHENTICATED, token.isEmpty() ? "a token is required" : "the token is unknown or revoked");
+                    Code.UNAUTHENTICATED,
+                    token.owner().isEmpty() ? "a token is required" : "the token is unknown or revoked");
         }
         return new Session(token, authenticator.getTokenName(token), role, authenticator);
     }

@@ -45,6 +45,7 @@ final class StartedScans {
         }
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
     void endScans(RequestHandler handler) {
         if (!endingReads.isEmpty()) {
             ByteWriter envelopes = new ByteWriter();

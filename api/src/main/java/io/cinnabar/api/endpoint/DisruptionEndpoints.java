@@ -1,17 +1,20 @@
 package io.cinnabar.api.endpoint;
 
+import io.cinnabar.api.http.Caller;
 import io.cinnabar.api.http.Json;
 import io.cinnabar.api.http.Request;
 import io.cinnabar.api.http.Response;
 import io.cinnabar.api.http.Route;
 import io.cinnabar.client.named.Disruptions;
 import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.wire.Role;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +45,11 @@ final class DisruptionEndpoints {
 
     private final NamedInventory inventory;
 
-    DisruptionEndpoints(NamedInventory inventory) {
+    /** A move has many commands, so its submitter must refuse them once the caller's token is revoked. */
+    private final Function<Caller, OperationSubmitter> submitterFactory;
+
+    DisruptionEndpoints(NamedInventory inventory, Function<Caller, OperationSubmitter> submitterFactory) {
+        this.submitterFactory = submitterFactory;
         this.inventory = inventory;
     }
 
@@ -82,7 +89,7 @@ final class DisruptionEndpoints {
 
     private Disruptions getDisruptions(Request request) {
         return inventory
-                .withTokenName(request.caller().tokenName())
+                .withSubmitter(submitterFactory.apply(request.caller()))
                 .getDisruptions()
                 .withExecutor(request.eventLoop());
     }

@@ -1,6 +1,7 @@
 package io.cinnabar.api.endpoint;
 
 import io.cinnabar.api.connection.RequestValidator;
+import io.cinnabar.api.http.Caller;
 import io.cinnabar.api.http.HttpServer;
 import io.cinnabar.api.http.HttpSettings;
 import io.cinnabar.api.http.ProblemException;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +59,7 @@ public final class HttpApi implements AutoCloseable {
         server = new HttpServer(listenAddress, security, settings);
         try {
             Supplier<BatchingSubmitter> submitters = createLoopSubmitters(monitor.getHandler(), server);
-            OperationSubmitter submitter = createSubmitter(submitters, "");
+            OperationSubmitter submitter = createSubmitter(submitters, "", () -> true);
             // Two caches, so that reads neither evict the definitions of commands nor use up their memory.
             long cacheBytes = Runtime.getRuntime().maxMemory() / 16;
             DefinitionReadScheduler scheduler = createScheduler();
@@ -86,7 +88,9 @@ public final class HttpApi implements AutoCloseable {
             metrics.registerGauge(
                     "http_buffered_bytes", "Memory of large HTTP bodies.", () -> (double) server.getBufferedBytes());
             routes.addAll(new DepartureEndpoints(inventory, readInventory, keys).listRoutes());
-            routes.addAll(new DisruptionEndpoints(inventory).listRoutes());
+            routes.addAll(new DisruptionEndpoints(
+                            inventory, caller -> createSubmitter(submitters, caller.tokenName(), caller.isAccepted()))
+                    .listRoutes());
             routes.addAll(new TripEndpoints(submitter).listRoutes());
             routes.add(new DepartureListEndpoint(new DepartureLister(submitter)).createRoute());
             routes.addAll(new BookingEndpoints(inventory, readInventory, keys).listRoutes());
@@ -146,16 +150,20 @@ public final class HttpApi implements AutoCloseable {
         return submitters::get;
     }
 
-    private static OperationSubmitter createSubmitter(Supplier<BatchingSubmitter> submitters, String tokenName) {
+    private static OperationSubmitter createSubmitter(
+            Supplier<BatchingSubmitter> submitters, String tokenName, BooleanSupplier isAccepted) {
         return new OperationSubmitter() {
             @Override
             public <R> CompletableFuture<R> submit(Operation<R> operation, @Nullable UUID requestId) {
-                return submitters.get().submit(operation, requestId, tokenName);
+                return isAccepted.getAsBoolean()
+                        ? submitters.get().submit(operation, requestId, tokenName)
+                        : CompletableFuture.failedFuture(
+                                Caller.createRevocationProblem().withUnknownOutcome());
             }
 
             @Override
             public OperationSubmitter withTokenName(String name) {
-                return createSubmitter(submitters, name);
+                return createSubmitter(submitters, name, isAccepted);
             }
 
             @Override

@@ -3,6 +3,7 @@ package io.cinnabar.api.http;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.transport.security.Authenticator;
 import io.cinnabar.transport.security.ServerSecurity;
+import io.cinnabar.transport.security.TokenIdentity;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Host header shows that name.
  */
 final class AccessPolicy {
+    static final Map<String, String> CHALLENGE_HEADERS = Map.of("www-authenticate", "Bearer realm=\"cinnabar\"");
+
     private static final String BEARER_PREFIX = "Bearer ";
 
     /** It lists what is allowed, so that a new route is not. A route on bookings must submit under the token's name. */
@@ -113,16 +116,18 @@ final class AccessPolicy {
                 && MessageDigest.isEqual(token.getBytes(StandardCharsets.UTF_8), cache.tokenBytes)) {
             return cache.caller;
         }
-        Role role = authenticator.findRole(token);
+        TokenIdentity identity = TokenIdentity.fromToken(token);
+        Role role = authenticator.findRole(identity);
         if (role == null) {
             String detail = token.isEmpty() ? "send Authorization: Bearer TOKEN" : "the token is unknown or revoked";
-            throw new ProblemException(
-                    Problem.create(ProblemType.UNAUTHENTICATED, detail),
-                    Map.of("www-authenticate", "Bearer realm=\"cinnabar\""));
+            throw new ProblemException(Problem.create(ProblemType.UNAUTHENTICATED, detail), CHALLENGE_HEADERS);
         }
         cache.authenticator = authenticator;
         cache.tokenBytes = token.getBytes(StandardCharsets.UTF_8);
-        cache.caller = new Caller(token, authenticator.getTokenName(token), role);
+        cache.caller = new Caller(token, authenticator.getTokenName(identity), role, () -> {
+            Authenticator current = security.getAuthenticator();
+            return current.equals(authenticator) || current.findRole(identity) != null;
+        });
         return cache.caller;
     }
 

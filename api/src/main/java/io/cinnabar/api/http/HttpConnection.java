@@ -52,12 +52,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         @Nullable
         Caller recentCaller;
 
+        /** Null until the request is admitted. */
+        @Nullable
+        Caller caller;
+
         boolean isReceived;
         boolean isKeptAlive;
         boolean isResponseSent;
 
         Exchange(HttpRequest head) {
             this.head = head;
+        }
+
+        boolean isTokenRevoked() {
+            return caller != null && !caller.isAccepted().getAsBoolean();
         }
     }
 
@@ -169,6 +177,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         Router.Match match = server.router().findRoute(head.method().name(), head.uri());
         current.match = match;
         current.recentCaller = server.accessPolicy().authorize(match.route(), head.headers(), tokenCache);
+        current.caller = current.recentCaller;
         server.accessPolicy().admitRequest(current.recentCaller);
         match.route().checkPreconditionFields(head.headers());
         body.begin(HttpUtil.getContentLength(head, 0L), match.route().maxBodyBytes());
@@ -198,7 +207,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 : runHandler(current, current.recentCaller, bodyBytes, context.executor());
         result.whenComplete((value, failure) -> {
             // Reserved on the handler's thread, so that the budget also bounds the responses on their way from there.
-            Response response = reserveMemory(current, failure == null ? value : describeFailure(current, failure));
+            Response response = reserveMemory(
+                    current, failure == null ? withholdIfRevoked(current, value) : describeFailure(current, failure));
             if (usesReadThread) {
                 Transport.tryExecute(context.executor(), () -> respond(context, current, response));
             } else {
@@ -206,6 +216,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 respond(context, current, response);
             }
         });
+    }
+
+    /** A request that has waited may have read what happened after the revocation of its token. */
+    private static Response withholdIfRevoked(Exchange current, Response response) {
+        if (!current.isTokenRevoked()) {
+            return response;
+        }
+        response.abandonRest();
+        ProblemException problem = Caller.createRevocationProblem();
+        return describeFailure(
+                current,
+                Objects.requireNonNull(current.match).route().isReadOnly() ? problem : problem.withUnknownOutcome());
     }
 
     /** Runs on {@code eventLoop}, which may be a read thread, so it uses no mutable field of the connection. */
@@ -284,7 +306,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                     .readPart()
                     .whenComplete((next, failure) -> Transport.tryExecute(context.executor(), () -> {
                         isExecuting = false;
-                        if (failure == null && server.responseBudget().tryReserve(next.body().length)) {
+                        if (failure == null
+                                && !current.isTokenRevoked()
+                                && server.responseBudget().tryReserve(next.body().length)) {
                             writePart(context, current, next, encodePart(next));
                         } else {
                             if (failure == null) {
@@ -365,7 +389,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Execution is not timed here: the replica answers every request within its own timeout. */
     private void closeIfTimedOut(ChannelHandlerContext context) {
-        if (!isExecuting && System.nanoTime() - deadlineNanos > 0) {
+        if ((!isExecuting && System.nanoTime() - deadlineNanos > 0)
+                || (exchange != null && exchange.isReceived && exchange.isTokenRevoked())) {
             context.close();
         }
     }

@@ -129,7 +129,8 @@
  * </ul>
  *
  * <p>An accepted request with a caller's opaque id also leaves a 16-byte record of that id and its fingerprint on each
- * of its departures. A departure keeps its last 1,048,576 records, for as long as its used ids.
+ * of its departures, which keep it for as long as their used ids. So does a rejection by the inventory, while they have
+ * fewer than 1,048,576 records.
  *
  * <p>The answer depends on what is found under the request id, in this order:
  *

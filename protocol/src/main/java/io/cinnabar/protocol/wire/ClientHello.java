@@ -7,7 +7,7 @@ import java.util.UUID;
  * Opens a client's connection.
  *
  * @param clusterId the cluster that the client expects, or {@link #ANY_CLUSTER}
- * @param token empty if the client has none
+ * @param token empty if the client has none; over TLS, its {@link TokenProof} if it has a key
  */
 public record ClientHello(UUID clusterId, String token) {
     public static final UUID ANY_CLUSTER = new UUID(0, 0);

@@ -27,7 +27,7 @@ public enum FrameType {
     STATUS,
     /**
      * Empty. A replica answers a client with {@link #PONG} as soon as it serves, and within a second in any case.
-     * Between replicas it is a one-way heartbeat.
+     * Between replicas it is a one-way heartbeat, and may carry the SHA-256 hashes of revoked tokens, which release 0.3.0 ignores.
      */
     PING,
     /** A {@link ServingState}. */

@@ -5,6 +5,7 @@ import io.cinnabar.cluster.ClusterConfiguration;
 import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.protocol.wire.ReaderIds;
 import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.protocol.wire.TokenProof;
 import io.cinnabar.server.config.ClusterFile;
 import io.cinnabar.server.config.ClusterLock;
 import io.cinnabar.server.config.ClusterSuccession;
@@ -25,9 +26,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -56,15 +55,12 @@ public final class CredentialIssuer {
 
     private static final String ADMIN_TOKEN_NAME = "admin";
     private static final String PREVIOUS_TOKEN_SUFFIX = ".previous";
-    private static final String REVOKED_TOKENS = "revoked-tokens";
 
     /** An empty file in the authority's directory, if the cluster, or that of its backup, may have run without TLS. */
     private static final String PLAIN_CLUSTER_MARKER = "ran-without-tls";
 
     /** An empty file in the authority's directory, until a new CA has issued everything. A repetition starts again. */
     private static final String PENDING_MARKER = "pending";
-
-    private static final int TOKEN_BYTES = 32;
 
     private final Path clusterDirectory;
     private final Path authorityDirectory;
@@ -136,7 +132,7 @@ public final class CredentialIssuer {
             Files.delete(resolveClientProperties(entry.name()));
         }
         CredentialIssuer former = open(formerDirectory);
-        for (String name : List.of(SecurityFiles.AUTHORITY_CREDENTIAL, REVOKED_TOKENS)) {
+        for (String name : List.of(SecurityFiles.AUTHORITY_CREDENTIAL, SecurityFiles.REVOKED_TOKENS)) {
             if (Files.exists(former.authorityDirectory.resolve(name))) {
                 PrivateFiles.writeFile(
                         authorityDirectory.resolve(name),
@@ -223,7 +219,7 @@ public final class CredentialIssuer {
             Credential replica = new CertificateAuthority(authority)
                     .issueCertificate(subject, host, ClusterSuccession.readAncestors(clusterDirectory));
             PrivateFiles.writeFile(directory.resolve(SecurityFiles.CA_CERTIFICATE), authority.encodeCertificate());
-            PrivateFiles.writeFile(directory.resolve(SecurityFiles.TOKENS), TokenEntry.formatFile(listTokens()));
+            writeTokenFiles(directory, listTokens());
             PrivateFiles.writeFile(directory.resolve(SecurityFiles.REPLICA_CREDENTIAL), replica.encode());
         } catch (GeneralSecurityException failure) {
             throw new IOException("cannot sign with %s: %s".formatted(authorityFile, failure.getMessage()), failure);
@@ -241,7 +237,7 @@ public final class CredentialIssuer {
     }
 
     private List<TokenEntry> listRevokedTokens() throws IOException {
-        Path file = authorityDirectory.resolve(REVOKED_TOKENS);
+        Path file = authorityDirectory.resolve(SecurityFiles.REVOKED_TOKENS);
         return Files.notExists(file) ? List.of() : readTokens(file);
     }
 
@@ -269,7 +265,7 @@ public final class CredentialIssuer {
                         () -> new IllegalArgumentException("no token with role=retail has name='%s'".formatted(name))));
         entries.replaceAll(entry -> entry.role() == Role.RETAIL
                         && List.of(name, getPreviousName(name)).contains(entry.name())
-                ? new TokenEntry(entry.name(), entry.role(), entry.hash(), limits)
+                ? entry.withLimits(limits)
                 : entry);
         writeTokens(entries);
     }
@@ -282,9 +278,7 @@ public final class CredentialIssuer {
                 .filter(entry -> entry.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("no token has name='%s'".formatted(name)));
-        entries.set(
-                entries.indexOf(previous),
-                new TokenEntry(getPreviousName(name), previous.role(), previous.hash(), previous.limits()));
+        entries.set(entries.indexOf(previous), previous.withName(getPreviousName(name)));
         return addToken(entries, name, previous.role(), previous.limits());
     }
 
@@ -304,12 +298,16 @@ public final class CredentialIssuer {
 
     private Path addToken(List<TokenEntry> entries, String name, Role role, @Nullable RetailLimits limits)
             throws IOException {
-        byte[] secret = new byte[TOKEN_BYTES];
-        new SecureRandom().nextBytes(secret);
+        String secret;
+        try {
+            secret = TokenProof.generateSecret();
+        } catch (GeneralSecurityException failure) {
+            throw new IOException("cannot generate a token: " + failure.getMessage(), failure);
+        }
         String token = TokenFormat.TOKEN_PREFIX + name + "."
-                + Base64.getUrlEncoder().withoutPadding().encodeToString(secret)
+                + secret
                 + (hasFormerScopes(entries, name, role) ? TokenFormat.FORMER_SCOPES_SUFFIX : "");
-        entries.add(new TokenEntry(name, role, TokenEntry.hashToken(token), limits));
+        entries.add(TokenEntry.create(name, role, token, limits));
         Path file = writeClientProperties(name, token);
         writeTokens(entries);
         return file;
@@ -348,7 +346,8 @@ public final class CredentialIssuer {
         }
         // The token's client file may be the last one that lists the replicas.
         ClusterFile.writeIfAbsent(clusterDirectory, configuration);
-        PrivateFiles.writeFile(authorityDirectory.resolve(REVOKED_TOKENS), TokenEntry.formatFile(revoked));
+        PrivateFiles.writeFile(
+                authorityDirectory.resolve(SecurityFiles.REVOKED_TOKENS), TokenEntry.formatFile(revoked));
         writeTokens(entries.stream().filter(hasName.negate()).toList());
         Files.deleteIfExists(resolveClientProperties(name));
         return revoked.stream().filter(hasName).toList();
@@ -374,15 +373,21 @@ public final class CredentialIssuer {
 
     /** Writes the authority's copy last, so that an interrupted change can be repeated. */
     private void writeTokens(List<TokenEntry> entries) throws IOException {
-        String content = TokenEntry.formatFile(entries);
         for (int replicaId : configuration.getReplicaIds().toArray()) {
-            PrivateFiles.writeFile(
-                    resolveSecurityDirectory(clusterDirectory, replicaId).resolve(SecurityFiles.TOKENS), content);
+            writeTokenFiles(resolveSecurityDirectory(clusterDirectory, replicaId), entries);
         }
         for (int readerId : ReaderDirectories.listReaders(clusterDirectory).keySet()) {
-            PrivateFiles.writeFile(
-                    resolveSecurityDirectory(clusterDirectory, readerId).resolve(SecurityFiles.TOKENS), content);
+            writeTokenFiles(resolveSecurityDirectory(clusterDirectory, readerId), entries);
         }
-        PrivateFiles.writeFile(authorityDirectory.resolve(SecurityFiles.TOKENS), content);
+        PrivateFiles.writeFile(authorityDirectory.resolve(SecurityFiles.TOKENS), TokenEntry.formatFile(entries));
+    }
+
+    private void writeTokenFiles(Path securityDirectory, List<TokenEntry> entries) throws IOException {
+        List<TokenEntry> revoked = listRevokedTokens();
+        if (!revoked.isEmpty()) {
+            PrivateFiles.writeFile(
+                    securityDirectory.resolve(SecurityFiles.REVOKED_TOKENS), TokenEntry.formatFile(revoked));
+        }
+        PrivateFiles.writeFile(securityDirectory.resolve(SecurityFiles.TOKENS), TokenEntry.formatFile(entries));
     }
 }

@@ -15,6 +15,7 @@ import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.transport.security.ServerSecurity;
+import io.cinnabar.transport.security.TokenIdentity;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -305,29 +306,29 @@ class HttpServerTests {
 
     @Test
     void refusesARequestWhoseTokenIsRevokedBeforeItsBodyArrives() throws IOException {
-        ClusterConfiguration cluster = new ClusterConfiguration(UUID.randomUUID(), List.of(address));
-        CredentialIssuer.format(directory, cluster, true);
-        String token =
-                ClientSettings.load(directory.resolve("client-sell.properties")).token();
-        ServerSecurity security =
-                ServerSecurity.load(CredentialIssuer.resolveSecurityDirectory(directory, 1), cluster, 1, 0);
-        resources.add(security);
-        startServer(10, LONG_TIMEOUT, security);
-        SslContext tls = SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(directory.resolve("ca.pem").toFile())
-                .build();
-        Socket socket = send(
-                ((JdkSslContext) tls).context().getSocketFactory().createSocket(),
-                POST + "Authorization: Bearer " + token + "\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
+        ServerSecurity security = startTlsServer();
+        Socket socket = sendWithToken(POST + "Expect: 100-continue\r\nContent-Length: 2\r\n");
         assertThat(readResponse(socket)).startsWith("HTTP/1.1 100");
 
-        CredentialIssuer.open(directory).revokeToken("sell");
-        await().until(() -> security.getAuthenticator().findRole(token) == null);
+        revokeToken(security);
         socket.getOutputStream().write("{}".getBytes(UTF_8));
 
         assertThat(readResponse(socket)).startsWith("HTTP/1.1 401");
         assertThat(handledCount).hasValue(0);
+    }
+
+    @Test
+    void withholdsWhatARequestReadsAfterItsTokenIsRevoked() throws IOException {
+        ServerSecurity security = startTlsServer();
+        Socket waiting = sendWithToken("GET /delayed HTTP/1.1\r\n");
+        Socket streaming = sendWithToken("GET /parts/delayed HTTP/1.1\r\nConnection: close\r\n");
+        await().until(() -> handledCount.get() == 2);
+
+        revokeToken(security);
+        delayedResponse.complete(createText("later"));
+
+        assertThat(readResponse(waiting)).startsWith("HTTP/1.1 401");
+        assertThat(streaming.getInputStream()).asString(UTF_8).doesNotContain("later");
     }
 
     @Test
@@ -492,6 +493,11 @@ class HttpServerTests {
                         }),
                         createRoute(
                                 "GET",
+                                "/parts/delayed",
+                                request -> completedFuture(new Response(
+                                        200, "text/plain", "start".getBytes(UTF_8), Map.of(), () -> delayedResponse))),
+                        createRoute(
+                                "GET",
                                 "/parts/{last}",
                                 request -> completedFuture(new Response(
                                         200,
@@ -509,6 +515,36 @@ class HttpServerTests {
                                 request -> CompletableFuture.failedFuture(new IllegalStateException()))),
                 (route, status) -> {});
         return server;
+    }
+
+    private ServerSecurity startTlsServer() throws IOException {
+        ClusterConfiguration cluster = new ClusterConfiguration(UUID.randomUUID(), List.of(address));
+        CredentialIssuer.format(directory, cluster, true);
+        ServerSecurity security =
+                ServerSecurity.load(CredentialIssuer.resolveSecurityDirectory(directory, 1), cluster, 1, 0);
+        resources.add(security);
+        startServer(10, Duration.ofHours(1), security);
+        return security;
+    }
+
+    private String readToken() throws IOException {
+        return ClientSettings.load(directory.resolve("client-sell.properties")).token();
+    }
+
+    private Socket sendWithToken(String head) throws IOException {
+        SslContext tls = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(directory.resolve("ca.pem").toFile())
+                .build();
+        return send(
+                ((JdkSslContext) tls).context().getSocketFactory().createSocket(),
+                head + "Authorization: Bearer " + readToken() + "\r\n\r\n");
+    }
+
+    private void revokeToken(ServerSecurity security) throws IOException {
+        TokenIdentity token = TokenIdentity.fromToken(readToken());
+        CredentialIssuer.open(directory).revokeToken("sell");
+        await().until(() -> security.getAuthenticator().findRole(token) == null);
     }
 
     private Route createRoute(String method, String path, Route.Handler handler) {

@@ -20,6 +20,7 @@ import io.cinnabar.storage.file.SimulatedCrashException;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import io.cinnabar.transport.security.ServerSecurity;
+import io.cinnabar.transport.security.TokenIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -173,7 +174,8 @@ final class PowerLossTests {
             if (usesTls) {
                 String token = SettingsFiles.readProperties(directory.resolve(CredentialIssuer.CLIENT_PROPERTIES))
                         .getProperty("token");
-                assertThat(security.getAuthenticator().findRole(token)).isNotNull();
+                assertThat(security.getAuthenticator().findRole(TokenIdentity.fromToken(token)))
+                        .isNotNull();
             }
         }
     }

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 
 /** Trusts every process on this machine. It refers to no TLS class, which keeps them out of the start-up time. */
 final class LoopbackSecurity implements ServerSecurity, Authenticator {
+    private final RevokedTokens revokedTokens = new RevokedTokens(() -> {});
     private final long generation;
     private final boolean hasFormerTokens;
 
@@ -40,7 +41,12 @@ final class LoopbackSecurity implements ServerSecurity, Authenticator {
     }
 
     @Override
-    public Role findRole(String token) {
+    public RevokedTokens getRevokedTokens() {
+        return revokedTokens;
+    }
+
+    @Override
+    public Role findRole(TokenIdentity token) {
         return Role.ADMIN;
     }
 

@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The rate limiter of each retailer's name on one replica. They outlast a reload of the tokens. Thread-safe. */
-public final class RetailerRates {
+final class RetailerRates {
     private final Map<String, RequestRateLimiter> limitersByName = new ConcurrentHashMap<>();
 
     void setRate(String name, int requestsPerSecond) {

@@ -13,6 +13,9 @@ public final class SecurityFiles {
     public static final String AUTHORITY_CREDENTIAL = "authority.pem";
     public static final String TOKENS = "tokens";
 
+    /** Has the format of {@link #TOKENS}, and is absent until the first revocation. */
+    public static final String REVOKED_TOKENS = "revoked-tokens";
+
     private SecurityFiles() {}
 
     /** Any of the files counts, as does an unreadable directory, so that no accident can turn authentication off. */

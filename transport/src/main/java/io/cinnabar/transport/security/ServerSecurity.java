@@ -70,6 +70,8 @@ public sealed interface ServerSecurity extends AutoCloseable permits LoopbackSec
     /** Returns the same object until the tokens change. */
     Authenticator getAuthenticator();
 
+    RevokedTokens getRevokedTokens();
+
     /** Adds TLS, if enabled, to an accepted connection of the binary protocol. Call it first. */
     void secureClientChannel(Channel channel);
 

@@ -29,7 +29,7 @@ final class TlsSecurity implements ServerSecurity {
     private final UUID clusterId;
     private final long generation;
     private final Reloadable<TlsContexts> contexts;
-    private final Reloadable<Authenticator> authenticator;
+    private final TokenRegistry tokens;
     private final CompletableFuture<Boolean> isRetired = new CompletableFuture<>();
     private final @Nullable Predecessors predecessors;
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
@@ -44,10 +44,7 @@ final class TlsSecurity implements ServerSecurity {
                         directory.resolve(SecurityFiles.CA_CERTIFICATE)),
                 texts -> TlsContexts.create(
                         Credential.parse(texts.getFirst()), Credential.parseCertificate(texts.getLast()), subject));
-        RetailerRates rates = new RetailerRates();
-        this.authenticator = new Reloadable<>(
-                List.of(directory.resolve(SecurityFiles.TOKENS)),
-                texts -> Authenticator.create(TokenEntry.parseFile(texts.getFirst()), rates));
+        this.tokens = new TokenRegistry(directory);
         List<ReplicaAddress> formerAddresses = Predecessors.readAddresses(directory);
         this.predecessors = formerAddresses.isEmpty()
                 ? null
@@ -81,7 +78,12 @@ final class TlsSecurity implements ServerSecurity {
 
     @Override
     public Authenticator getAuthenticator() {
-        return authenticator.getValue();
+        return tokens.getAuthenticator();
+    }
+
+    @Override
+    public RevokedTokens getRevokedTokens() {
+        return tokens.getRevokedTokens();
     }
 
     @Override
@@ -144,7 +146,7 @@ final class TlsSecurity implements ServerSecurity {
 
     private void reloadFiles() {
         contexts.reloadIfChanged();
-        authenticator.reloadIfChanged();
+        tokens.reloadIfChanged();
     }
 
     private static SslHandler addHandler(Channel channel, SslContext context) {

@@ -1,9 +1,9 @@
 package io.cinnabar.transport.security;
 
+import io.cinnabar.protocol.Hashes;
 import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.protocol.wire.TokenProof;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,12 +18,19 @@ import org.jspecify.annotations.Nullable;
  * @param name identifies the token to operators
  * @param hash the token's SHA-256 in hexadecimal; a token is 256 random bits, so a slow or salted hash adds nothing
  * @param limits present exactly for {@link Role#RETAIL}; they follow the hash in the file
+ * @param keyHash see {@link TokenProof#computeKeyHash()}; null for a token without a key. It has a line of its own after the
+ *     token's, which release 0.3.0 takes for a token that no client can present.
  */
 public record TokenEntry(
-        String name, Role role, String hash, @Nullable RetailLimits limits) {
+        String name,
+        Role role,
+        String hash,
+        @Nullable RetailLimits limits,
+        @Nullable String keyHash) {
     /** Leaves room for a limit in the {@link CallerNames caller}. */
     public static final int MAX_RETAILER_NAME_LENGTH = 56;
 
+    private static final String KEY_LINE_NAME = "0.key-of-previous-line";
     private static final String FILE_HEADER = "cinnabar-tokens 1";
     static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,63}";
     private static final String HASH_PATTERN = "[0-9a-f]{64}";
@@ -53,13 +60,28 @@ public record TokenEntry(
         this(name, role, hash, null);
     }
 
-    public static String hashToken(String token) {
-        try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8));
-            return HexFormat.of().formatHex(digest);
-        } catch (NoSuchAlgorithmException impossible) {
-            throw new IllegalStateException("every JDK provides SHA-256", impossible);
+    public TokenEntry(String name, Role role, String hash, @Nullable RetailLimits limits) {
+        this(name, role, hash, limits, null);
+    }
+
+    /** Returns the entry of a new token. */
+    public static TokenEntry create(String name, Role role, String token, @Nullable RetailLimits limits) {
+        if (name.equals(KEY_LINE_NAME)) {
+            throw new IllegalArgumentException("name='%s' is reserved".formatted(name));
         }
+        return new TokenEntry(name, role, hashToken(token), limits, TokenProof.computeKeyHash(token));
+    }
+
+    public TokenEntry withName(String newName) {
+        return new TokenEntry(newName, role, hash, limits, keyHash);
+    }
+
+    public TokenEntry withLimits(RetailLimits newLimits) {
+        return new TokenEntry(name, role, hash, newLimits, keyHash);
+    }
+
+    public static String hashToken(String token) {
+        return HexFormat.of().formatHex(Hashes.computeSha256(token.getBytes(StandardCharsets.UTF_8)));
     }
 
     public static List<TokenEntry> parseFile(String content) {
@@ -78,6 +100,14 @@ public record TokenEntry(
                 // The line is not quoted, because it may hold a token where its hash belongs.
                 throw new IllegalArgumentException(
                         "expected 'NAME ROLE HASH' as line %d of the tokens file".formatted(index + 1));
+            }
+            if (fields.group(1).equals(KEY_LINE_NAME)) {
+                // An earlier release may have removed the token's line. A key proves no other token.
+                if (!entries.isEmpty() && entries.getLast().keyHash == null) {
+                    TokenEntry token = entries.removeLast();
+                    entries.add(new TokenEntry(token.name, token.role, token.hash, token.limits, fields.group(3)));
+                }
+                continue;
             }
             entries.add(new TokenEntry(
                     fields.group(1),
@@ -101,6 +131,9 @@ public record TokenEntry(
                         .append(entry.limits.heldSeats());
             }
             content.append('\n');
+            if (entry.keyHash != null) {
+                content.append(KEY_LINE_NAME + " read ").append(entry.keyHash).append('\n');
+            }
         }
         return content.toString();
     }
