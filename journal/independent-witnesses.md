@@ -16,4 +16,22 @@ correct replica, a restart erased the evidence of a divergence, and a bare major
 **A wrong guess.** The digest that a start requests was at first skipped by the requester itself, because two digests of its replay were still running. It now waits for them.
 
 **Cost.** One byte in a lease offer and in a copy's digests, from version 8; a cluster of version 7 still counts copies. One directory sync before a transfer from one source is stored.
-A start whose checkpoint no peer has a digest of makes every replica hash its images once. With three replicas, a diverged state and its copy now tie with the correct one, and answer wrongly until an operator replaces them.
+A start whose checkpoint no peer has a digest of makes every replica hash its images once.
+
+## Ties
+
+Two executions that differ have no majority: two running replicas of three, or a source and its copy against the third. Nothing in their states says which is right, but a fault of the hardware does
+not repeat. So `DisputeResolver` has each of them execute its log again from its stored checkpoint.
+
+| Option | Result |
+|---|---|
+| Keep the last agreed checkpoint beside the stored one | Rejected: it holds erased details and disk space, and needs a second manifest and a second limit on the log. |
+| Compare a checkpoint's digest before it is stored, and pause it on a difference | Chosen. The stored checkpoint then is the last agreed one. It is done only while exactly two origins report, so a healthy cluster is unchanged. |
+| Reload through a rejoin, as after a read error | Rejected: its planner may choose a transfer, by which the correct replica would copy the wrong one. |
+| Repair the replica that turns out to be wrong | Rejected: it would lose its vote, which a bare majority needs. It deletes its events and loads once more instead. |
+
+A digest of all bytes is now also compared with the maintained one. That proves a flipped bit without any peer, but only in a line that was not written since the previous snapshot: a first trial
+inverted a bit of a new booking, and the maintained hash, which is computed at the snapshot, included it.
+
+On real processes with two of three running and a state of a few kilobytes, the wrong answers ended 2.1 s after the digest, and both replicas refused requests for under 0.1 s. A large state takes as long as a restart.
+A tie remains if the error is in the stored checkpoint, because the third replica had been silent for under 3 s or the other digest came late, or if the fault repeats.

@@ -5,4 +5,4 @@
 - **Cause.** The only reaction was a repair, which needs a quorum of other replicas that agree.
 - **Fix.** A replica that two independent executions contradict refuses requests, and keeps voting. A repair at that point was rejected: it gives up the vote, which would stop sales. The refusal outlasts later checkpoints that agree, since their digests miss a flipped bit.
 - **Test.** `DigestWitnessScenarioTests.contradictedReplicaOfABareMajorityVotesWithoutServingUntilItIsRepaired`.
-- **Cost.** That replica serves nothing until a fourth one runs.
+- **Cost.** That replica serves nothing until it has [executed its log again](../independent-witnesses.md#ties) or, if its checkpoint has the error, until a fourth one runs.

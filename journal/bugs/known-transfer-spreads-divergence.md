@@ -5,4 +5,4 @@
 - **Cause.** A transfer accepts one report after 400 ms, and the comparison then counted the copy as a second witness. So did later transfers and readers.
 - **Fix.** A copy counts as its source until an independent replica confirms it; [the design](../independent-witnesses.md) lists the rejected options.
 - **Test.** `DigestWitnessScenarioTests.copyOfADivergedStateDoesNotOutvoteTheCorrectReplica`, and the two tests after it.
-- **Cost.** Applies from version 8. Three replicas end in a tie, which needs an operator.
+- **Cost.** Applies from version 8. Three replicas reach a tie, which a second execution decides unless the source has stored its error.

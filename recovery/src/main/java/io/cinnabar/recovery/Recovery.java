@@ -156,6 +156,12 @@ public final class Recovery {
         hasReadFailed = true;
     }
 
+    /** Restarts the state from the stored checkpoint and the local log, without the peers. No rejoin may be running. */
+    public void reloadCheckpoint() {
+        releaseLeases();
+        effects.add(new LoadCheckpoint());
+    }
+
     /** Returns whether only a transfer that reuses nothing can restore the state. */
     public boolean isRepairing() {
         return rejoin != null && rejoin.isRepairing();

@@ -24,6 +24,7 @@ import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.replica.request.RequestPath;
 import io.cinnabar.replica.site.LeaderPlacement;
 import io.cinnabar.replica.site.SiteMonitor;
+import io.cinnabar.replica.state.DisputeResolver;
 import io.cinnabar.replica.state.StateApplier;
 import io.cinnabar.replica.state.StateHolder;
 import io.cinnabar.replica.status.HealthMonitor;
@@ -89,6 +90,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
     private final StateApplier applier;
     private final RecoveryDriver recoveryDriver;
     private final Recovery recovery;
+    private final DisputeResolver disputes;
     private final long startMillis;
     private final AtomicBoolean isTickQueued = new AtomicBoolean();
     private volatile ReaderRoster readerRoster = ReaderRoster.EMPTY;
@@ -153,6 +155,8 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         recoveryDriver =
                 new RecoveryDriver(environment, topology, settings.recovery(), storage, log, applier, core, observer);
         recovery = recoveryDriver.getRecovery();
+        disputes = new DisputeResolver(
+                environment.membership(), applier, recovery, () -> requests.setRefusal(Refusal.RECOVERING));
         repairCount = storage.hasDamagedFile()
                         && !storage.isStaleAndEmpty(environment.identity().replicaCount())
                 ? 1
@@ -434,6 +438,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         proposals.getThrottle().tick(nowNanos, commands.getRefusalCount(), recovery.isPeerRecovering());
         reads.tick(nowNanos);
         latencyMonitor.tick(nowNanos, commands.getUncommittedNanos(nowNanos));
+        disputes.tick(nowNanos);
         state.tick(nowNanos, recovery.isServingTransfer());
         maintenance.tick(nowNanos, logTime, applier, recovery);
         if (isLeader && recovery.isLogOverLimit()) {
@@ -540,7 +545,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
                 log.isVoting() && raft.isMetadataDurable() && !health.isDiskStalled(),
                 recovery.getReadiness(),
                 applier.hasLargeBacklog(),
-                state.getDigestMonitor().isContradicted(),
+                state.getDigestMonitor().isContradicted() || disputes.isExecuting(),
                 state.needsDetailsRepair());
     }
 
@@ -596,6 +601,7 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
                 engine.getMemoryUsage().getStateBytes(),
                 engine.getSegmentCount(),
                 repairCount
+                        + disputes.getCorrectionCount()
                         + state.getDetailsRepairCount()
                         + maintenance.getDiskMonitor().getDamageCount(),
                 startMillis,

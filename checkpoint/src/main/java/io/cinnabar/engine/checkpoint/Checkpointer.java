@@ -59,6 +59,7 @@ public final class Checkpointer {
 
     private long nowNanos;
     private boolean isYielding;
+    private boolean isSuspended;
     private @Nullable Run run;
     private GarbageBudget garbageBudget = GarbageBudget.UNLIMITED;
     private boolean isDiskSpaceLow;
@@ -147,6 +148,16 @@ public final class Checkpointer {
      */
     public void setYielding(boolean isYielding) {
         this.isYielding = isYielding;
+    }
+
+    /** Keeps every checkpoint from starting another step, however urgent it is. */
+    public void setSuspended(boolean isNowSuspended) {
+        isSuspended = isNowSuspended;
+    }
+
+    /** Returns whether a step is running, which may store the checkpoint. */
+    public boolean isStepRunning() {
+        return run != null && run.isStepRunning;
     }
 
     /**
@@ -333,7 +344,7 @@ public final class Checkpointer {
 
         private void startStep(Job currentJob) {
             startScans(currentJob);
-            if (isStepRunning || (runningScanCount > 0 && (areImagesWritten || !isHeadroomInUse()))) {
+            if (isSuspended || isStepRunning || (runningScanCount > 0 && (areImagesWritten || !isHeadroomInUse()))) {
                 return;
             }
             if (areImagesWritten) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,10 @@ public final class DigestMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(DigestMonitor.class);
     private static final int HISTORY_LENGTH = 8;
     private static final long BROADCAST_NANOS = 1_000_000_000;
+    private static final long REPORT_TIMEOUT_NANOS = 3 * BROADCAST_NANOS;
+
+    /** Fewer independent executions cannot form a majority against one of them. */
+    private static final int MIN_DECIDING_COUNT = 3;
 
     private final CurrentMembership membership;
     private final PeerTransport transport;
@@ -35,9 +40,20 @@ public final class DigestMonitor {
     private final Consumer<String> divergenceListener;
     private final List<StateDigest> digests = new ArrayList<>();
     private final Map<Integer, DigestReport> reportsByPeerId = new TreeMap<>();
+    private final Map<Integer, Long> reportNanosByPeerId = new TreeMap<>();
     private volatile boolean isExchanging;
     private @Nullable DigestVotes readerVotes;
     private long broadcastNanos;
+    private long nowNanos;
+
+    /** That of a checkpoint which may not be stored yet. The peers get it, but not the status. */
+    private @Nullable StateDigest announcedDigest;
+
+    /** A digest of all bytes that differs from the one that the writes have maintained. */
+    private @Nullable StateDigest damagedDigest;
+
+    /** As of the last comparison. */
+    private List<StateDigest> disputedDigests = List.of();
 
     /** The origin of the state while it is an unconfirmed copy. */
     private int copiedOriginId = NO_ORIGIN;
@@ -63,6 +79,7 @@ public final class DigestMonitor {
             DigestReport report = DigestReport.decode(peerId, body);
             return () -> {
                 reportsByPeerId.put(peerId, report);
+                reportNanosByPeerId.put(peerId, nowNanos);
                 compareDigests();
             };
         });
@@ -91,10 +108,10 @@ public final class DigestMonitor {
 
     /** Returns whether the state is probably wrong and must not answer, although too few voters agree for a repair. */
     public boolean isContradicted() {
-        return contradictedDigest != null;
+        return contradictedDigest != null || damagedDigest != null;
     }
 
-    /** Returns a sentence for the status while {@link #isContradicted}, or null. */
+    /** Returns a sentence for the status while other replicas contradict the state, or null. */
     public @Nullable String describeContradiction() {
         return contradictedDigest == null
                 ? null
@@ -112,6 +129,62 @@ public final class DigestMonitor {
         return reportsByPeerId.values().stream()
                 .flatMap(report -> report.digests().stream())
                 .noneMatch(other -> digests.stream().anyMatch(local -> local.index() == other.index()));
+    }
+
+    /** Returns whether too few independent voters keep up with this one's digests to decide a difference. */
+    boolean mayTie() {
+        long recentIndex =
+                digests.size() < 2 ? 0 : digests.get(digests.size() - 2).index();
+        long originCount = membership.get().getVoters().stream()
+                .filter(id -> id == membership.getReplicaId() || hasReportedSince(id, recentIndex))
+                .map(collectVotes()::getOriginId)
+                .distinct()
+                .count();
+        return isExchanging && originCount > 1 && originCount < MIN_DECIDING_COUNT;
+    }
+
+    private boolean hasReportedSince(int peerId, long minIndex) {
+        DigestReport report = reportsByPeerId.get(peerId);
+        return report != null
+                && nowNanos - reportNanosByPeerId.getOrDefault(peerId, nowNanos) < REPORT_TIMEOUT_NANOS
+                && (minIndex == 0 || report.digests().stream().anyMatch(digest -> digest.index() >= minIndex));
+    }
+
+    void setAnnouncedDigest(StateDigest digest) {
+        announcedDigest = digest;
+        broadcastDigests();
+        compareDigests();
+    }
+
+    void reportDamagedMemory(StateDigest digest) {
+        LOGGER.error(
+                "requests are refused: the memory at index={} differs from what was written to it", digest.index());
+        damagedDigest = digest;
+    }
+
+    @Nullable
+    StateDigest getDamagedDigest() {
+        return damagedDigest;
+    }
+
+    /** See {@link DigestVotes#isDisputed}. */
+    @Nullable
+    StateDigest findDisputedDigestAfter(long index) {
+        for (StateDigest disputed : disputedDigests) {
+            if (disputed.index() > index) {
+                return disputed;
+            }
+        }
+        return null;
+    }
+
+    /** See {@link DigestVotes#hasIndependentSupport}. */
+    boolean isSupported(StateDigest digest) {
+        return collectVotes().hasIndependentSupport(digest);
+    }
+
+    boolean hasSupportedDigestAfter(long index) {
+        return digests.stream().anyMatch(digest -> digest.index() > index && isSupported(digest));
     }
 
     /** Durably records the only execution behind the transfer that is about to be stored. Thread-safe; blocks. */
@@ -146,11 +219,15 @@ public final class DigestMonitor {
     /** Forgets the digests of a state that has been discarded. */
     void clearLocalDigests() {
         digests.clear();
+        announcedDigest = null;
+        damagedDigest = null;
+        disputedDigests = List.of();
         contradictedDigest = null;
         isLoadedStateUncompared = false;
     }
 
-    void tick(long nowNanos) {
+    void tick(long newNowNanos) {
+        nowNanos = newNowNanos;
         if (Math.abs(nowNanos - broadcastNanos) >= BROADCAST_NANOS) {
             broadcastNanos = nowNanos;
             broadcastDigests();
@@ -164,7 +241,11 @@ public final class DigestMonitor {
     }
 
     private DigestReport createReport() {
-        return new DigestReport(getOriginId(), getLocalDigests());
+        return new DigestReport(
+                getOriginId(),
+                Stream.concat(digests.stream(), Stream.ofNullable(announcedDigest))
+                        .distinct()
+                        .toList());
     }
 
     private byte[] encodeReport() {
@@ -195,6 +276,8 @@ public final class DigestMonitor {
             }
         }
         updateContradiction(votes);
+        disputedDigests =
+                createReport().digests().stream().filter(votes::isDisputed).toList();
         if (copiedOriginId != NO_ORIGIN) {
             digests.stream()
                     .filter(local -> votes.isConfirmed(local, copiedOriginId))

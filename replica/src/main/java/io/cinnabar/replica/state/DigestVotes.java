@@ -39,6 +39,13 @@ public record DigestVotes(
         return countOrigins(listReporters(digest)) > 1 && !isContradicted(digest);
     }
 
+    /** Returns whether a voter reports another digest at that index, and this one has at most one execution. */
+    boolean isDisputed(StateDigest digest) {
+        return countOrigins(listReporters(digest)) <= 1
+                && streamOtherDigests(digest)
+                        .anyMatch(other -> !listReporters(other).isEmpty());
+    }
+
     /** Returns whether a voter with another origin than {@code originId} reports the digest, or every voter does. */
     boolean isConfirmed(StateDigest digest, int originId) {
         ReplicaSet reporterIds = listReporters(digest);
@@ -62,7 +69,7 @@ public record DigestVotes(
         return replicaIds.stream().map(this::getOriginId).distinct().count();
     }
 
-    private int getOriginId(int replicaId) {
+    int getOriginId(int replicaId) {
         DigestReport report = reportsByReplicaId.get(replicaId);
         return report == null ? replicaId : report.originId();
     }

@@ -41,6 +41,7 @@ public final class StateApplier implements AutoCloseable {
     private @Nullable EntryFeed feed;
     private @Nullable CheckpointLoader loader;
 
+    private long requiredDigestIndex;
     private boolean isFlushScheduled;
     private boolean isRaisingVersion;
 
@@ -161,6 +162,11 @@ public final class StateApplier implements AutoCloseable {
         feed.addEntries(entries);
     }
 
+    /** Has the digest computed whenever that entry is executed, however old it is by then. */
+    void requireDigestAt(long index) {
+        requiredDigestIndex = index;
+    }
+
     public void storeCheckpointNow() {
         if (feed != null) {
             state.storeCheckpointNow();
@@ -224,7 +230,9 @@ public final class StateApplier implements AutoCloseable {
     }
 
     private void handleMarker(LogEntry entry) {
-        if (entry.type() == EntryType.CHECKPOINT && (isCurrent() || isCheckpointOverdue())) {
+        if (entry.index() == requiredDigestIndex) {
+            state.startDigest();
+        } else if (entry.type() == EntryType.CHECKPOINT && (isCurrent() || isCheckpointOverdue())) {
             state.startCheckpoint();
         } else if (entry.type() == EntryType.DIGEST && isCurrent()) {
             state.startDigest();

@@ -270,8 +270,42 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
             checkpointer.stopYielding();
         } else {
             isCheckpointAtMarker = true;
-            checkpointer.start(engine.openSnapshot(), getDetails());
+            Snapshot snapshot = engine.openSnapshot();
+            if (digestMonitor.mayTie()) {
+                announceDigest(snapshot);
+            }
+            checkpointer.start(snapshot, getDetails());
         }
+    }
+
+    /** Lets a {@link DisputeResolver} act before the snapshot replaces the stored checkpoint. */
+    private void announceDigest(Snapshot snapshot) {
+        int generation = engineGeneration;
+        LogPoint point = snapshot.getPoint();
+        snapshot.whenReady(() -> environment.executors().background().execute(() -> {
+            try {
+                StateDigest digest = new StateDigest(point.index(), point.position(), snapshot.getDigest());
+                core.execute(() -> {
+                    if (generation == engineGeneration) {
+                        digestMonitor.setAnnouncedDigest(digest);
+                    }
+                });
+            } catch (VersionClosedException e) {
+                LOGGER.debug("a checkpoint was cancelled before its digest was known", e);
+            }
+        }));
+    }
+
+    void setCheckpointsSuspended(boolean isPaused) {
+        checkpointer.setSuspended(isPaused);
+    }
+
+    boolean isWritingCheckpoint() {
+        return checkpointer.isStepRunning();
+    }
+
+    boolean isComputingDigest() {
+        return !digestSnapshots.isEmpty();
     }
 
     /** Stores the state at the last dispatched entry without pacing, or ends the pacing of the running checkpoint. */
@@ -384,9 +418,14 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
     private void computeDigest(Snapshot snapshot) {
         try (snapshot) {
             long digest = snapshot.computeDigest();
+            boolean isDamaged = digest != snapshot.getDigest();
             core.execute(() -> {
                 if (digestSnapshots.remove(snapshot)) {
-                    recordDigest(snapshot.getPoint(), digest);
+                    LogPoint point = snapshot.getPoint();
+                    if (isDamaged) {
+                        digestMonitor.reportDamagedMemory(new StateDigest(point.index(), point.position(), digest));
+                    }
+                    recordDigest(point, digest);
                 }
             });
         } catch (VersionClosedException e) {

@@ -9,7 +9,7 @@ import io.cinnabar.recovery.Readiness;
  * @param isAtLeaderTail whether its log continues at the leader's newest entries
  * @param isAcknowledging whether it follows a leader, and can sync what that leader sends
  * @param hasLargeBacklog whether its execution is far behind the committed log
- * @param isContradicted whether independent replicas agree that its state is wrong
+ * @param isContradicted whether its state is probably wrong, or is being rebuilt to decide that
  */
 public record ReplicaCondition(
         boolean hasVotingRight,

@@ -11,8 +11,12 @@ import io.cinnabar.engine.CommandBatch;
 import io.cinnabar.engine.SchedulerKind;
 import io.cinnabar.engine.checkpoint.CheckpointLoader;
 import io.cinnabar.engine.checkpoint.CheckpointSettings;
+import io.cinnabar.engine.image.Image;
 import io.cinnabar.engine.partition.MemoryUsage;
+import io.cinnabar.engine.partition.Partition;
+import io.cinnabar.engine.partition.PartitionInstaller;
 import io.cinnabar.inventory.InventoryStateMachine;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.Query;
@@ -71,6 +75,40 @@ class StateHolderTests implements PeerTransport {
 
         assertThat(damageReports).isEmpty();
         assertThat(replies).allSatisfy(reply -> assertThat(reply.getResult(0)).isEmpty());
+    }
+
+    @Test
+    void digestFindsChangedMemoryWithoutAPeer() {
+        MemoryFileSystem fileSystem = new MemoryFileSystem(1);
+        try (CheckpointStore store = CheckpointStore.open(fileSystem, StoreSettings.DEFAULT, tasks::add);
+                StateHolder state = createStateHolder(fileSystem, store);
+                Checkpoint empty = store.acquire()) {
+            PartitionInstaller installer = state.restartEngine(LogPoint.ORIGIN, empty, (_, _) -> {});
+            List<Image> images = new ArrayList<>();
+            for (int number = 0; number < Partition.COUNT; number++) {
+                installer.begin(number, 0);
+                installer.commit(number, 0, partition -> images.add(partition.getImage()));
+            }
+            dispatchCommands(state, new Command.LoadDeparture(Samples.DEFINITION), Samples.BUY);
+            state.startDigest();
+            runTasks();
+            assertThat(state.getDigestMonitor().isContradicted()).isFalse();
+
+            byte[] wrongLine = new ByteWriter()
+                    .writeByte(5)
+                    .writeByte(1)
+                    .writeLong(-1)
+                    .writeBytes(new byte[56])
+                    .finish();
+            images.stream()
+                    .filter(image -> image.getLength() > 0)
+                    .forEach(image -> image.loadLines(1, wrongLine, 0, wrongLine.length));
+            state.getEngine().dispatch(new LogEntry(2, 1, 1, EntryType.DIGEST, new byte[0]), null);
+            state.startDigest();
+            runTasks();
+
+            assertThat(state.getDigestMonitor().isContradicted()).isTrue();
+        }
     }
 
     @Test

@@ -12,7 +12,9 @@ import io.cinnabar.verification.simulation.fault.Divergence;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which replicas count as evidence against a state, and what a restart keeps of that evidence. */
 class DigestWitnessScenarioTests {
@@ -32,13 +34,13 @@ class DigestWitnessScenarioTests {
                 scenario.waitUntil(copy::isServing);
             }
 
-            long earlierIndex = scenario.getLastIndex();
             computeDigests(scenario);
-            scenario.runMillis(3000);
+            scenario.runMillis(5000);
 
-            assertThat(copy.getStatus().digests()).anyMatch(digest -> digest.index() > earlierIndex);
-            assertThat(scenario.getMachines()).allMatch(machine -> getRepairCount(machine) == 0);
-            assertThat(correct.isServing()).isTrue();
+            // The source decides the tie by a second execution.
+            scenario.checkProgress();
+            assertThat(getRepairCount(correct)).isZero();
+            assertThat(getRepairCount(copy)).isOne();
         }
     }
 
@@ -92,6 +94,47 @@ class DigestWitnessScenarioTests {
             computeDigests(scenario);
             scenario.checkProgress();
             assertThat(getRepairCount(victim)).isOne();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, CHECKPOINT", "false, CHECKPOINT", "true, COMPUTE_DIGEST", "false, COMPUTE_DIGEST"})
+    void secondExecutionDecidesBetweenTwoReplicas(boolean isLeaderDiverged, AdminRequest.Action action) {
+        try (Scenario scenario = new Scenario(3, profile)) {
+            scenario.listFollowers().getFirst().kill();
+            SimulatedMachine victim = isLeaderDiverged
+                    ? scenario.getLeader()
+                    : scenario.listFollowers().getLast();
+            scenario.startLoad();
+            scenario.storeCheckpoint();
+            scenario.runMillis(3500);
+            injectDivergence(scenario, victim);
+
+            scenario.getLeader().administer(new AdminRequest(action, 0));
+            scenario.runMillis(4000);
+
+            scenario.checkProgress();
+            assertThat(victim.getStatus().repairCount()).isOne();
+            assertThat(victim.getChecker().mayBeDiverged()).isFalse();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing can decide; see journal/bugs/divergence-beside-gap.md",
+            withExceptions = AssertionError.class)
+    void tieEndsAlthoughTheErrorIsInTheStoredCheckpoint() {
+        try (Scenario scenario = new Scenario(3, profile)) {
+            SimulatedMachine victim = scenario.listFollowers().getLast();
+            injectDivergence(scenario, victim);
+            scenario.listFollowers().getFirst().kill();
+            scenario.storeCheckpoint();
+
+            computeDigests(scenario);
+            scenario.runMillis(5000);
+
+            assertThat(victim.getStatus().digests().getLast())
+                    .isEqualTo(scenario.getLeader().getStatus().digests().getLast());
         }
     }
 

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas whose state is damaged or has diverged. */
 class RepairScenarioTests {
@@ -114,7 +113,6 @@ class RepairScenarioTests {
     }
 
     @Test
-    @ExpectedToFail("no third state decides between two; see journal/bugs/divergence-beside-gap.md")
     void replicaBeyondTheLogRetentionRejoinsWhenItsTwoPeersDisagree() {
         try (Scenario scenario =
                 new Scenario(3, new TestProfile().setCheckpointMillis(300).setRetentionKib(4))) {
