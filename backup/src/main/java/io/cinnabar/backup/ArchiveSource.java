@@ -1,9 +1,11 @@
 package io.cinnabar.backup;
 
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.admin.ArchiveRead;
+import io.cinnabar.protocol.wire.Lineage;
 import io.cinnabar.replica.ReplicaRegistry;
 import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.replica.storage.ReplicaStorage;
@@ -12,6 +14,7 @@ import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.file.StorageException;
 import io.cinnabar.storage.log.EncodedEntries;
 import io.cinnabar.storage.log.Log;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -26,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * only while its backup is being read.
  *
  * <pre>
- * LOG           i64 first and i64 last readable index, i32 entry count, the sized entries
+ * LOG           i64 first and i64 last readable index, i32 entry count, the sized entries; without entries, the
+ *               replica's {@link Lineage} follows, except from release 0.3
  * BACKUP_START  bool is started; if so, the checkpoint's i64 index, position and digest
  * BACKUP_PART   see {@link BackupStream#takePart}
  * </pre>
@@ -52,6 +56,7 @@ public final class ArchiveSource implements AutoCloseable {
             new ArrayBlockingQueue<>(MAX_QUEUED_COUNT),
             Thread.ofPlatform().name("archive").daemon().factory());
 
+    private volatile @Nullable CurrentLineage lineage;
     private volatile boolean isSpaceLow;
     private volatile @Nullable BackupStream backup;
     private long backupSessionId;
@@ -63,6 +68,7 @@ public final class ArchiveSource implements AutoCloseable {
     }
 
     public void register(ReplicaRegistry registry) {
+        lineage = registry.getReaderHost().getCommittedLog().getLineage();
         registry.addTickListener(_ -> isSpaceLow = registry.isDiskSpaceLow());
         registry.registerReadHandler(ArchiveRead.SEGMENT_KEY, batch -> {
             try {
@@ -85,10 +91,16 @@ public final class ArchiveSource implements AutoCloseable {
 
     private void answerRead(RequestBatch batch) {
         ArchiveRead read = ArchiveRead.decodeFrame(batch.envelopes(), 0);
+        CurrentLineage current = Objects.requireNonNull(lineage);
+        if (current.isStale()) {
+            // Its disk may be of an abandoned history.
+            batch.callback().onRefused(Refusal.RECOVERING);
+            return;
+        }
         ByteWriter result = new ByteWriter().writeEnum(ResultCode.EXECUTED);
         try {
             switch (read.kind()) {
-                case LOG -> readLog(storage.log(), read.index(), result);
+                case LOG -> readLog(storage.log(), current.get(), read.index(), result);
                 case BACKUP_START -> startBackup(read.sessionId(), result);
                 case BACKUP_PART ->
                     BackupStream.takePart(read.sessionId() == backupSessionId ? backup : null, read.index(), result);
@@ -103,7 +115,7 @@ public final class ArchiveSource implements AutoCloseable {
                         target.writeInt(result.getLength()).writeBytes(result.getArray(), 0, result.getLength()));
     }
 
-    static void readLog(Log log, long fromIndex, ByteWriter result) {
+    static void readLog(Log log, Lineage lineage, long fromIndex, ByteWriter result) {
         long lastIndex = log.getLastReadableIndex();
         EncodedEntries entries = fromIndex < 1 || fromIndex > lastIndex
                 ? new EncodedEntries(fromIndex, 0, new byte[0])
@@ -112,6 +124,9 @@ public final class ArchiveSource implements AutoCloseable {
                 .writeLong(lastIndex)
                 .writeInt(entries.entryCount())
                 .writeSizedBytes(entries.bytes());
+        if (entries.isEmpty()) {
+            lineage.encode(result);
+        }
     }
 
     /** One backup runs at a time. */

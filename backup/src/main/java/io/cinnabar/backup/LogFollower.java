@@ -5,8 +5,10 @@ import io.cinnabar.client.CinnabarException;
 import io.cinnabar.client.admin.ClusterAdministrator;
 import io.cinnabar.client.admin.MemberStatus;
 import io.cinnabar.cluster.ReplicaSet;
+import io.cinnabar.consensus.Lineages;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.admin.ArchiveRead;
+import io.cinnabar.protocol.wire.Lineage;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.log.EncodedEntries;
@@ -32,7 +34,24 @@ final class LogFollower {
     /** Sweeps extend even an idle log several times a second, so a replica without a new entry may be cut off. */
     private static final long MAX_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    private record Page(long firstIndex, long lastIndex, List<LogEntry> entries) {}
+    /** @param lineage empty if there are entries */
+    record Page(long firstIndex, long lastIndex, List<LogEntry> entries, Lineage lineage) {
+        static Page decode(long fromIndex, ByteReader reader) {
+            return new Page(
+                    reader.readLong(),
+                    reader.readLong(),
+                    new EncodedEntries(fromIndex, reader.readInt(), reader.readSizedBytes()).decode(),
+                    reader.getRemaining() > 0 ? Lineage.decode(reader) : Lineage.EMPTY);
+        }
+
+        /** Returns whether the replica has another history than {@code last}, from whose index this page was read. */
+        boolean contradictsEntry(LogEntry last) {
+            return entries.isEmpty()
+                    ? lineage.contradicts(Lineages.fromEntry(last, last.term()))
+                    : !ArchiveLog.isSameEntry(
+                            entries.getFirst(), new LogPoint(last.index(), last.term(), last.logTime(), 0));
+        }
+    }
 
     private final CinnabarClient client;
     private final ArchiveLog log;
@@ -82,20 +101,19 @@ final class LogFollower {
 
     /** {@code page} was read from {@code last} on, which shows whether it has the same history. */
     private List<LogEntry> selectEntries(Page page, @Nullable LogEntry last) throws IOException, InterruptedException {
-        if (last != null && !page.entries().isEmpty()) {
-            if (ArchiveLog.isSameEntry(
-                    page.entries().getFirst(), new LogPoint(last.index(), last.term(), last.logTime(), 0))) {
-                return page.entries().subList(1, page.entries().size());
-            }
+        if (last != null && page.contradictsEntry(last)) {
             contradictingIds.add(replicaId);
             if (isQuorum(contradictingIds)) {
                 throw new IOException(
-                        "the cluster's entry at index=%d is not the archive's, as after a forced vote; use a new directory"
+                        "the cluster's entry at index=%d is not the archive's, as after a forced vote or a rollback; use a new directory"
                                 .formatted(last.index()));
             }
             return List.of();
         }
         if (last != null) {
+            if (!page.entries().isEmpty()) {
+                return page.entries().subList(1, page.entries().size());
+            }
             if (page.firstIndex() <= last.index()) {
                 return List.of();
             }
@@ -127,10 +145,7 @@ final class LogFollower {
         try {
             ByteReader result = client.submitTo(replicaId, new ArchiveRead(ArchiveRead.Kind.LOG, 0, fromIndex))
                     .get(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-            return new Page(
-                    result.readLong(),
-                    result.readLong(),
-                    new EncodedEntries(fromIndex, result.readInt(), result.readSizedBytes()).decode());
+            return Page.decode(fromIndex, result);
         } catch (ExecutionException e) {
             if (!CinnabarException.isTransient(e.getCause())) {
                 throw new CompletionException(e.getCause());

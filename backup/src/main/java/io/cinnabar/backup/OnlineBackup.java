@@ -6,9 +6,13 @@ import io.cinnabar.client.admin.MemberStatus;
 import io.cinnabar.protocol.admin.MembershipStatus;
 import io.cinnabar.protocol.admin.ReplicaStatus;
 import io.cinnabar.protocol.admin.StateDigest;
+import io.cinnabar.replica.storage.StoredLineages;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.file.DamagedFileException;
+import io.cinnabar.storage.file.DirectoryLockedException;
+import io.cinnabar.storage.file.DiskFileSystem;
+import io.cinnabar.storage.file.ReadOnlyFileSystem;
 import io.cinnabar.storage.log.Log;
 import io.cinnabar.storage.log.OpenedLog;
 import java.io.IOException;
@@ -59,6 +63,7 @@ public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replic
 
     /** Backs up what this replica has stored, without a cluster: its last checkpoint and the log after it. */
     public BackupHeader copyStoredCheckpoint(Path file, BackupProgress progress) throws IOException {
+        requireOneHistory();
         try (PinnedCheckpoint pinned = new PinnedCheckpoint(dataDirectory);
                 BackupSource source = pinned.createSource()) {
             OpenedLog opened = pinned.openLog(dataDirectory);
@@ -70,6 +75,16 @@ public record OnlineBackup(UUID clusterId, boolean isUnauthenticated, int replic
                         "dataDirectory=%s has neither a checkpoint nor a log from index=1".formatted(dataDirectory));
             }
             return BackupWriter.write(source, clusterId, isUnauthenticated, file, progress);
+        }
+    }
+
+    private void requireOneHistory() {
+        if (StoredLineages.mayHaveAbandonedFiles(new DiskFileSystem(dataDirectory))) {
+            try (ReadOnlyFileSystem files = ReadOnlyFileSystem.openLocked(dataDirectory)) {
+                StoredLineages.requireOneHistory(files);
+            } catch (DirectoryLockedException _) {
+                // The running replica is writing its metadata, and its start has made this check.
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 package io.cinnabar.backup;
 
-import io.cinnabar.storage.LogPoint;
+import io.cinnabar.replica.storage.StoredLineages;
 import io.cinnabar.storage.checkpoint.Checkpoint;
 import io.cinnabar.storage.checkpoint.CheckpointStore;
 import io.cinnabar.storage.checkpoint.StoreSettings;
@@ -29,16 +29,17 @@ public final class StoppedDirectories implements AutoCloseable {
      */
     public StoppedDirectories(List<? extends FileSystem> directories) {
         try {
-            List<StoredLineage> lineages = new ArrayList<>();
+            StoredLineages lineages = new StoredLineages();
             for (FileSystem files : directories) {
                 addLog(files);
                 addCheckpoint(files);
-                LogPoint point = checkpoints.getLast().getPoint();
-                lineages.add(StoredLineage.fromCheckpoint(files, point));
-                lineages.add(StoredLineage.readMetadata(files, logs.getLast(), point));
-                lineages.addAll(StoredLineage.readLog(files, logs.getLast()));
+                lineages.addDirectory(
+                        files, logs.getLast(), checkpoints.getLast().getPoint());
             }
-            StoredLineage.requireOneHistory(lineages);
+            String fork = lineages.findFork();
+            if (fork != null) {
+                throw LogHistory.createConflictError(fork);
+            }
         } catch (RuntimeException e) {
             close();
             throw e;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
+import io.cinnabar.protocol.wire.Lineage;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
@@ -92,10 +93,29 @@ class ArchiveLogTests {
             log.start(Runnable::run, Runnable::run, _ -> {});
             ByteWriter page = new ByteWriter();
 
-            ArchiveSource.readLog(log, 1, page);
+            ArchiveSource.readLog(log, Lineage.EMPTY, 1, page);
 
             assertThat(new ByteReader(page.getArray(), 2 * Long.BYTES, Integer.BYTES).readInt())
                     .isEqualTo(2);
+        }
+    }
+
+    /** The replica's log is empty, as if it were behind the archive or had discarded its last entry. */
+    @Test
+    void pageWithoutEntriesShowsAnotherHistory() {
+        LogEntry last = new LogEntry(500, 2, 1000, EntryType.TIME, new byte[0]);
+        Log.format(files);
+        try (Log log = Log.open(files, LogSettings.DEFAULT, LogPoint.ORIGIN).log()) {
+            for (long startMillis : new long[] {900, 2000}) {
+                ByteWriter page = new ByteWriter();
+                Lineage lineage =
+                        Lineage.fromStart(new Lineage.TermStart(new Lineage.Point(100, 2, startMillis), 1, 7));
+                ArchiveSource.readLog(log, lineage, last.index(), page);
+
+                assertThat(LogFollower.Page.decode(last.index(), new ByteReader(page.finish()))
+                                .contradictsEntry(last))
+                        .isEqualTo(startMillis > last.logTime());
+            }
         }
     }
 

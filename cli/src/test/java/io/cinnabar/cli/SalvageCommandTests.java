@@ -149,6 +149,18 @@ class SalvageCommandTests {
     }
 
     @Test
+    void directoryWhoseConfigurationIsAReadersIsAccepted() throws IOException {
+        Path configuration = root.resolve("replica-1").resolve(ClusterFormatter.CONFIGURATION_FILE);
+        String settings = Files.readString(configuration);
+        assertThat(settings).contains("replica-id=1");
+        Files.writeString(configuration, settings.replace("replica-id=1", "reader=1"));
+
+        runSalvage("replica-1").assertExitCode(0);
+
+        inspectBackup(client -> SoldSeats.assertSoldExactly(client, BOOKING_COUNT));
+    }
+
+    @Test
     void wrongDirectoriesAreRefused() throws IOException {
         ClusterFormatter.format(root.resolve("other"), EmbeddedCluster.findFreeAddresses(1), false);
         Map.of(

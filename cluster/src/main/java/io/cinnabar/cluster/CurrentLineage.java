@@ -20,7 +20,7 @@ public final class CurrentLineage {
 
     // Guarded by this.
     private final Map<Integer, Lineage> lineagesByPeerId = new HashMap<>();
-    private final Map<Integer, State> conflictsByPeerId = new TreeMap<>();
+    private final Map<Integer, HistoryReport> conflictsByPeerId = new TreeMap<>();
 
     /** See {@link #isPinned}. */
     public CurrentLineage(Lineage lineage, boolean isPinned) {
@@ -72,7 +72,7 @@ public final class CurrentLineage {
     /** Returns false if the peer is of another history, so that nothing else of its hello may be used. */
     public synchronized boolean tryAcceptReport(int peerId, HistoryReport report) {
         if (lineage.conflictsWith(report.lineage())) {
-            conflictsByPeerId.put(peerId, report.state());
+            conflictsByPeerId.put(peerId, report);
             return false;
         }
         lineagesByPeerId.put(peerId, report.lineage());
@@ -99,12 +99,12 @@ public final class CurrentLineage {
         return true;
     }
 
-    /** Returns the state that each peer has reported which was refused since the last call. */
-    public synchronized Map<Integer, State> pollConflicts() {
+    /** Returns the last report of each peer that was refused since the last call. */
+    public synchronized Map<Integer, HistoryReport> pollConflicts() {
         if (conflictsByPeerId.isEmpty()) {
             return Map.of();
         }
-        Map<Integer, State> conflicts = new TreeMap<>(conflictsByPeerId);
+        Map<Integer, HistoryReport> conflicts = new TreeMap<>(conflictsByPeerId);
         conflictsByPeerId.clear();
         return conflicts;
     }

@@ -93,6 +93,7 @@ final class Candidate extends Campaigner {
     @Override
     void countVotes() {
         Tally tally = new Tally();
+        tally.isRefusedByVoter = context.forks.isOpposedByLaterHistory();
         tally.addVote(context.replicaId, context.guard.getVotingState());
         for (int peerId : context.listVotingPeerIds()) {
             VoteResponse preResponse = preVote.getResponse(peerId);

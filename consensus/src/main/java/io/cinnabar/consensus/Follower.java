@@ -199,10 +199,11 @@ final class Follower implements RoleState {
 
     private void respondToLeader() {
         RestartGuard guard = context.guard;
-        // The commit index alone may be that of another history.
+        // A commit index that the leader's log has not reached may be that of another history.
         if (joinIndex != 0
                 && joinIncarnation == guard.getIncarnation()
-                && Math.min(verifiedIndex, log.getDurableCommitIndex()) >= joinIndex) {
+                && log.getDurableCommitIndex() >= joinIndex
+                && verifiedIndex >= log.getCommitIndex()) {
             guard.onCaughtUp();
         }
         long matchIndex = log.isSkipPending() ? 0 : Math.min(verifiedIndex, log.getSyncedIndex());

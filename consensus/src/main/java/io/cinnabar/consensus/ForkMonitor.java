@@ -1,5 +1,6 @@
 package io.cinnabar.consensus;
 
+import io.cinnabar.protocol.wire.HistoryReport;
 import io.cinnabar.protocol.wire.HistoryReport.State;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,8 +21,8 @@ final class ForkMonitor {
     /** In this time a peer of the same history connects, if another process has its id too. */
     private static final long MIN_COMMITTING_MILLIS = 1000;
 
-    /** @param firstMillis the time of the first of the consecutive reports that agree on {@code isCommitting} */
-    private record Conflict(boolean isCommitting, long firstMillis, long lastMillis) {}
+    /** @param firstMillis the time of the first of the consecutive reports that have this state */
+    private record Conflict(HistoryReport report, long firstMillis, long lastMillis) {}
 
     private final RaftContext context;
     private final boolean hasStartedEmpty;
@@ -43,24 +44,37 @@ final class ForkMonitor {
         }
     }
 
-    private void recordConflict(int peerId, State state) {
+    private void recordConflict(int peerId, HistoryReport report) {
         long nowMillis = context.getNowMillis();
-        boolean isCommitting = state == State.COMMITTING;
         Conflict previous = conflictsByPeerId.get(peerId);
         if (previous == null) {
             LOGGER.warn("replicaId={} refuses replicaId={}, which has another history", context.replicaId, peerId);
         }
         long firstMillis =
-                previous != null && previous.isCommitting() == isCommitting ? previous.firstMillis() : nowMillis;
-        conflictsByPeerId.put(peerId, new Conflict(isCommitting, firstMillis, nowMillis));
+                previous != null && previous.report().state() == report.state() ? previous.firstMillis() : nowMillis;
+        conflictsByPeerId.put(peerId, new Conflict(report, firstMillis, nowMillis));
     }
 
     /** A message shows that a process of this history has the id, so another one with that id proves nothing. */
     void recordMessage(int peerId) {
         if (!conflictsByPeerId.isEmpty()) {
             conflictsByPeerId.computeIfPresent(
-                    peerId, (_, conflict) -> new Conflict(false, conflict.lastMillis(), conflict.lastMillis()));
+                    peerId,
+                    (_, conflict) -> new Conflict(HistoryReport.NONE, conflict.lastMillis(), conflict.lastMillis()));
         }
+    }
+
+    /**
+     * Returns whether a voter that trusts its disk has a history with a later log time. It cannot answer a probe or a vote,
+     * so this stands for its refusal. A history that abandons another begins after the other's end.
+     */
+    boolean isOpposedByLaterHistory() {
+        long ownLogTime = context.lineage.getLineage().get().end().logTime();
+        return conflictsByPeerId.entrySet().stream()
+                .filter(entry -> context.isVoter(entry.getKey()))
+                .map(entry -> entry.getValue().report())
+                .anyMatch(report ->
+                        report.state() != State.STALE && report.lineage().end().logTime() > ownLogTime);
     }
 
     /**
@@ -79,7 +93,7 @@ final class ForkMonitor {
     private boolean isCommittingElsewhere(int peerId) {
         Conflict conflict = conflictsByPeerId.get(peerId);
         return conflict != null
-                && conflict.isCommitting()
+                && conflict.report().state() == State.COMMITTING
                 && conflict.lastMillis() - conflict.firstMillis() >= MIN_COMMITTING_MILLIS;
     }
 

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk on which {@code force-vote} has run returns, after its replica has counted with another. */
 final class ForcedCopyTests {
@@ -16,6 +17,24 @@ final class ForcedCopyTests {
     @Test
     void copyOfAForcedDirectoryDoesNotVote() {
         checkRedeployment(TestDisk::createCopy);
+    }
+
+    @Test
+    @ExpectedToFail("the force cannot be told from one after the loss of every other holder")
+    void forceOnAnOldCopyLosesNoEntryWhileItsOtherHolderIsDown() {
+        TestCluster cluster = new TestCluster(3);
+        TestReplica leader = cluster.waitUntilStable();
+        List<TestReplica> followers = cluster.getOthers(List.of(leader));
+        TestDisk copy = followers.getFirst().disk.createImage();
+        cluster.isolate(List.of(followers.getLast()));
+        cluster.commit(leader);
+        cluster.kill(leader);
+        cluster.heal();
+
+        cluster.restart(followers.getFirst(), cluster.forceVoting(followers.getFirst(), copy));
+        cluster.run(3_000);
+
+        assertThat(cluster.getLeader()).isNull();
     }
 
     @Test

@@ -139,6 +139,22 @@ final class FetchServerTests {
     }
 
     /** Renews the lease if it is open. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staleSourceOffersNeitherLogNorState(boolean isStale) {
+        source.isStale = isStale;
+
+        Message.StatusResponse status = (Message.StatusResponse) MessageCodec.decode(
+                sendRequest(new Message.StatusRequest(1, 1, /* isCatchingUp= */ false, /* base= */ null)));
+
+        assertThat(List.of(
+                        status.commitIndex() > 0,
+                        status.isCompleteCopy(),
+                        status.canServeSnapshot(),
+                        status.canServeDetails()))
+                .containsOnly(!isStale);
+    }
+
     private Message.LeaseOffer openLease() {
         return (Message.LeaseOffer) requestLease();
     }

@@ -87,6 +87,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
     private CheckpointLoader loader;
     private FileDetailsStore details;
     private StateHistory history;
+    boolean isStale;
     private Executor core;
     private Log log;
     private CheckpointStore store;
@@ -248,7 +249,7 @@ final class TestReplica implements RecoveryHost, Checkpointer.Listener {
                 isBehindLeaderTail(),
                 !isBehindLeaderTail(),
                 isMarkedForRepair,
-                false,
+                isStale,
                 false,
                 canAppend());
     }

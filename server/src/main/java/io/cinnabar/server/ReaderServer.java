@@ -16,12 +16,12 @@ import io.cinnabar.reader.ReadReplica;
 import io.cinnabar.reader.ReaderEnvironment;
 import io.cinnabar.reader.ReaderMetadata;
 import io.cinnabar.replica.ReplicaEnvironment;
-import io.cinnabar.replica.ReplicaObserver;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.config.ListenAddresses;
 import io.cinnabar.server.config.ServerConfiguration;
 import io.cinnabar.server.runtime.FullDiskRetry;
 import io.cinnabar.server.runtime.MachineMemory;
+import io.cinnabar.server.runtime.ObsoleteDirectories;
 import io.cinnabar.server.runtime.ProcessOutput;
 import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.ResidentMemory;
@@ -124,7 +124,7 @@ public final class ReaderServer extends AbstractServer {
                             () -> removal.complete(readerId)),
                     configuration.settings(),
                     storage,
-                    ReplicaObserver.NONE);
+                    new ObsoleteDirectories(configuration.dataDirectory(), threads.getBackground()));
             closeActions.remove(closeStorage);
             closeActions.addLast(replica::close);
             transport.start(replica.getListener(), listenAddress);

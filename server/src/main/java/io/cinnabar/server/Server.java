@@ -17,6 +17,7 @@ import io.cinnabar.protocol.wire.MemberList;
 import io.cinnabar.reader.ReaderService;
 import io.cinnabar.replica.Replica;
 import io.cinnabar.replica.ReplicaEnvironment;
+import io.cinnabar.replica.ReplicaRegistry.WarningSource;
 import io.cinnabar.replica.maintenance.MemoryLimit;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.config.ListenAddresses;
@@ -92,9 +93,6 @@ public final class Server extends AbstractServer {
             closeActions.add(threads::close);
             Executor background = threads.getBackground();
             background.execute(Transport::preload);
-            ObsoleteDirectories obsoleteDirectories =
-                    new ObsoleteDirectories(configuration.dataDirectory(), background);
-            obsoleteDirectories.moveAbandonedData();
             SpaceReclaimer reclaimer = new SpaceReclaimer();
             FileSystem fileSystem = new GuardedFileSystem(
                     new DiskFileSystem(configuration.dataDirectory(), reclaimer::tryReclaim),
@@ -172,7 +170,11 @@ public final class Server extends AbstractServer {
                     new NettyReaderTransport(configuration.cluster().clusterId(), replicaId, security);
             closeActions.addFirst(readerTransport::close);
             ReplicaStorage openedStorage = storage;
+            ObsoleteDirectories obsoleteDirectories =
+                    new ObsoleteDirectories(configuration.dataDirectory(), background);
+            WarningSource abandonedDataWarning = obsoleteDirectories.createWarningSource();
             replica = Replica.start(environment, configuration.settings(), storage, obsoleteDirectories, registry -> {
+                registry.addStatusWarning(abandonedDataWarning);
                 feed.register(registry);
                 archiveSource.register(registry);
                 ReaderService readers = new ReaderService(

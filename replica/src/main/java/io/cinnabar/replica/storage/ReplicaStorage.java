@@ -63,6 +63,7 @@ public record ReplicaStorage(
     public static void forceVoting(FileSystem fileSystem, DirectoryIdentity identity, long wallMillis) {
         try (DataDirectory directory = DataDirectory.open(fileSystem, identity)) {
             UnconvertedData.requireAbsent(fileSystem, directory);
+            StoredLineages.requireOneHistory(fileSystem);
             if (CheckpointStore.isDiverged(fileSystem)) {
                 throw new StorageException(
                         "the replica's state differed from the majority's, so its checkpoint could sell a seat twice: move file=%s out of its directory, and force the vote again"
@@ -133,7 +134,7 @@ public record ReplicaStorage(
             ReplicaSettings settings,
             Supplier<StateMachine> stateMachines,
             Executor background) {
-        DataDirectory directory = DataDirectory.open(fileSystem, identity, release);
+        DataDirectory directory = openWithOneHistory(fileSystem, identity, release);
         // A start on a full disk is repeated, so a failure must leave nothing open.
         Deque<Runnable> closeActions = new ArrayDeque<>(List.of(directory::close));
         try {
@@ -169,6 +170,26 @@ public record ReplicaStorage(
             closeActions.forEach(Runnable::run);
             throw e;
         }
+    }
+
+    /** Moves abandoned data away first. No part of a directory with files of two histories can be trusted either. */
+    private static DataDirectory openWithOneHistory(
+            FileSystem fileSystem, DirectoryIdentity identity, VersionRange release) {
+        AbandonedData.moveMarkedFiles(fileSystem);
+        DataDirectory directory = DataDirectory.open(fileSystem, identity, release);
+        try {
+            if (directory.getCondition() == DataDirectory.Condition.INTACT
+                    || !DataDirectory.hasSeveralGenerations(fileSystem)
+                    || !StoredLineages.hasMixedHistories(fileSystem)) {
+                return directory;
+            }
+            AbandonedData.createMarker(fileSystem);
+        } catch (RuntimeException e) {
+            directory.close();
+            throw e;
+        }
+        directory.close();
+        return openWithOneHistory(fileSystem, identity, release);
     }
 
     /**

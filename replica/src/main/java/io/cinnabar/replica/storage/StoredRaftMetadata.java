@@ -1,6 +1,5 @@
 package io.cinnabar.replica.storage;
 
-import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.metadata.DataDirectory;
 import java.util.Arrays;
 
@@ -17,12 +16,7 @@ public final class StoredRaftMetadata {
         return convertIfNeeded(directory.getMetadata());
     }
 
-    /** Is {@link #readMetadata} for a directory that is not open. It blocks. */
-    public static byte[] peekMetadata(FileSystem fileSystem) {
-        return convertIfNeeded(DataDirectory.peekMetadata(fileSystem));
-    }
-
-    private static byte[] convertIfNeeded(byte[] stored) {
+    static byte[] convertIfNeeded(byte[] stored) {
         return stored.length > DISK_STATE_OFFSET && stored[0] == 1 ? convertVersion1(stored) : stored;
     }
 

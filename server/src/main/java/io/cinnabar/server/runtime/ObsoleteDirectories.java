@@ -1,16 +1,17 @@
 package io.cinnabar.server.runtime;
 
 import io.cinnabar.replica.ReplicaObserver;
+import io.cinnabar.replica.ReplicaRegistry.WarningSource;
 import io.cinnabar.replica.storage.AbandonedData;
 import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.StorageException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,28 +22,25 @@ import org.slf4j.LoggerFactory;
  */
 public record ObsoleteDirectories(Path dataDirectory, Executor background) implements ReplicaObserver {
     private static final Logger LOGGER = LoggerFactory.getLogger(ObsoleteDirectories.class);
-    private static final String ABANDONED_PREFIX = "abandoned-";
+    private static final String ABANDONED_GLOB = AbandonedData.DIRECTORY_PREFIX + "[0-9]*";
 
-    /** Moves data that is marked as abandoned to a subdirectory, which {@code salvage} can read. It blocks. */
-    public void moveAbandonedData() throws IOException {
-        Path marker = dataDirectory.resolve(AbandonedData.MARKER_NAME);
-        if (!Files.exists(marker)) {
-            return;
+    /** Returns a warning on the abandoned data that is present now, for as long as it remains. It blocks. */
+    public WarningSource createWarningSource() throws IOException {
+        List<Path> abandoned = listDirectories(ABANDONED_GLOB);
+        return () -> abandoned.stream()
+                .filter(Files::exists)
+                .findFirst()
+                .map(("It has moved the data of an abandoned history to directory=%s, which the next purge deletes."
+                        + " Copy it if its sales are needed, and delete it.")::formatted)
+                .orElse(null);
+    }
+
+    private List<Path> listDirectories(String glob) throws IOException {
+        List<Path> directories = new ArrayList<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(dataDirectory, glob)) {
+            paths.forEach(directories::add);
         }
-        // An interrupted move continues in the same subdirectory.
-        Path target = dataDirectory.resolve(
-                ABANDONED_PREFIX + Files.getLastModifiedTime(marker).toMillis());
-        LOGGER.warn("moving the data of an abandoned history to directory={}, until the next purge", target);
-        AbandonedData.removeFiles(new DiskFileSystem(dataDirectory), AbandonedData.MARKER_NAME, name -> {
-            try {
-                Files.move(
-                        dataDirectory.resolve(name),
-                        Files.createDirectories(target).resolve(name),
-                        StandardCopyOption.ATOMIC_MOVE);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+        return directories;
     }
 
     @Override
@@ -51,9 +49,8 @@ public record ObsoleteDirectories(Path dataDirectory, Executor background) imple
     }
 
     private void deleteDirectories() {
-        try (DirectoryStream<Path> directories =
-                Files.newDirectoryStream(dataDirectory, "{backup-links," + ABANDONED_PREFIX + "[0-9]*}")) {
-            for (Path directory : directories) {
+        try {
+            for (Path directory : listDirectories("{backup-links," + ABANDONED_GLOB + "}")) {
                 FileSystem files = new DiskFileSystem(directory);
                 files.listFiles().forEach(files::delete);
                 Files.delete(directory);

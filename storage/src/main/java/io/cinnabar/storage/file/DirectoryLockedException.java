@@ -7,6 +7,10 @@ public final class DirectoryLockedException extends StorageException {
     private static final long serialVersionUID = 1;
 
     DirectoryLockedException(Path directory) {
-        super("directory=%s is locked by another process".formatted(directory));
+        this(directory, "");
+    }
+
+    DirectoryLockedException(Path directory, String messageSuffix) {
+        super("directory=%s is locked by another process%s".formatted(directory, messageSuffix));
     }
 }

@@ -119,6 +119,16 @@ public final class DiskFileSystem implements FileSystem {
     }
 
     @Override
+    public void moveToSubdirectory(String name, String directoryName) {
+        try {
+            Files.createDirectories(directory.resolve(directoryName));
+        } catch (IOException e) {
+            throw createWriteFailure("create", directory.resolve(directoryName), e);
+        }
+        rename(name, directoryName + "/" + name);
+    }
+
+    @Override
     public void delete(String name) {
         try {
             Files.deleteIfExists(directory.resolve(name));

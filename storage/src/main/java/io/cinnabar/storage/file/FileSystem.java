@@ -44,6 +44,11 @@ public interface FileSystem {
     /** Renames atomically, replacing any file named {@code targetName}. Open handles stay valid. */
     void rename(String sourceName, String targetName);
 
+    /** Moves a file that is not open into a subdirectory, which it creates. Without subdirectories, it deletes the file. */
+    default void moveToSubdirectory(String name, String directoryName) {
+        delete(name);
+    }
+
     /** Gives the file a second name, which must not exist. */
     void link(String sourceName, String targetName);
 

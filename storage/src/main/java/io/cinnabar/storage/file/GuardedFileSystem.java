@@ -135,6 +135,12 @@ public final class GuardedFileSystem implements FileSystem {
     }
 
     @Override
+    public void moveToSubdirectory(String name, String directoryName) {
+        releaseName(name);
+        disk.moveToSubdirectory(name, directoryName);
+    }
+
+    @Override
     public void delete(String name) {
         releaseName(name);
         disk.delete(name);

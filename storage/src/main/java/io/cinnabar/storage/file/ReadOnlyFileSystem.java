@@ -41,8 +41,7 @@ public final class ReadOnlyFileSystem extends UnmodifiableFileSystem implements 
         }
         DirectoryLock lock = DirectoryFlock.tryLock(directory);
         if (lock == null) {
-            throw new StorageException(
-                    "directory=%s is locked by another process; stop its replica".formatted(directory));
+            throw new DirectoryLockedException(directory, "; stop its replica");
         }
         return openDirectory(directory, lock);
     }

@@ -45,6 +45,10 @@ public final class EntryRun {
         return lastIndex;
     }
 
+    public boolean hasSameFileAndTerm(EntryRun other) {
+        return file == other.file && term == other.term;
+    }
+
     /** Reads all entries again, with blocking I/O. */
     public List<LogEntry> readEntries() {
         BatchReader batches = new BatchReader(file, firstBatch, endSector, endSector);

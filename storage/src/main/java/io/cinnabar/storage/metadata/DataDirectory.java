@@ -411,13 +411,14 @@ public final class DataDirectory implements AutoCloseable {
                         new UUID(reader.readLong(), reader.readLong()), reader.readInt(), reader.readInt());
     }
 
-    /** Returns the metadata, which is empty if it is lost or unreadable. Needs no lock and no write access. */
-    public static byte[] peekMetadata(FileSystem fileSystem) {
-        try {
-            return new MetadataFile(fileSystem).readContent().content();
-        } catch (UnreadableFileException _) {
-            return new byte[0];
-        }
+    /** Returns the content of each intact and readable metadata file. Needs no lock and no write access. */
+    public static List<byte[]> readAllGenerations(FileSystem fileSystem) {
+        return new MetadataFile(fileSystem).readAllContents();
+    }
+
+    /** Is true after a restore over existing files, and during or after an interrupted write of the metadata. */
+    public static boolean hasSeveralGenerations(FileSystem fileSystem) {
+        return new MetadataFile(fileSystem).hasSeveralGenerations();
     }
 
     private static String describeIdentity(byte[] encodedIdentity) {

@@ -4,6 +4,8 @@ import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileIdentity;
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.UnreadableFileException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -105,15 +107,27 @@ final class MetadataFile {
         return number;
     }
 
-    /** Returns the metadata of {@link #read} without its condition, for which a read-only view lacks the inodes. */
-    StoredMetadata readContent() {
-        List<String> generationNames = listGenerationNames();
-        ByteReader reader = generationNames.isEmpty() ? null : FORMAT.read(fileSystem, generationNames.getLast());
-        if (reader == null) {
-            return StoredMetadata.NONE;
+    /** Omits the damaged and unreadable generations. It compares no inodes, which a read-only view lacks. */
+    List<byte[]> readAllContents() {
+        List<byte[]> contents = new ArrayList<>();
+        for (String name : listGenerationNames()) {
+            try {
+                ByteReader reader = FORMAT.read(fileSystem, name);
+                if (reader != null) {
+                    reader.readBytes(2 * Long.BYTES);
+                    contents.add(StoredMetadata.decode(reader, ChecksummedContent.readVersion(fileSystem, name))
+                            .content());
+                }
+            } catch (UnreadableFileException _) {
+                // Like damage, it must not prevent the last backup of a failing disk.
+            }
         }
-        reader.readBytes(2 * Long.BYTES);
-        return StoredMetadata.decode(reader, ChecksummedContent.readVersion(fileSystem, generationNames.getLast()));
+        return contents;
+    }
+
+    /** One generation has a file and a seal. A restored file of the same name adds its own seal. */
+    boolean hasSeveralGenerations() {
+        return names.size() > 2;
     }
 
     /** The current generation is last. */

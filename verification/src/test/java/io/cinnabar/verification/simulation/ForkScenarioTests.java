@@ -45,7 +45,7 @@ class ForkScenarioTests {
         Supplier<Scenario> factory = () -> new Scenario(replicaCount, profile, seed);
         List<Image> images = recordAbandonedDisks(factory, abandoned -> extendHistory(abandoned, random));
         try (Scenario scenario = factory.get()) {
-            forkHistory(scenario, /* delayMillis= */ 5000);
+            forkHistory(scenario, /* delayMillis= */ 10_000);
             Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
             extendHistory(scenario, random);
             scenario.startLoad();
@@ -56,8 +56,7 @@ class ForkScenarioTests {
                 SimulatedMachine machine = scenario.getMachines().get(index);
                 machine.kill();
                 machine.restoreAbandonedDisk(
-                        images.get(index),
-                        random.nextBoolean() ? RestoreMode.REPLACE_DIRECTORY : RestoreMode.ROLL_BACK_BLOCKS);
+                        images.get(index), RestoreMode.values()[random.nextInt(RestoreMode.values().length)]);
             }
             for (int crashCount = random.nextInt(5); crashCount > 0; crashCount--) {
                 scenario.startAll();
@@ -80,7 +79,7 @@ class ForkScenarioTests {
         List<Image> images = recordAbandonedDisks(factory, abandoned -> abandoned.runMillis(10_000));
         try (Scenario scenario = factory.get()) {
             scenario.getMachines().forEach(SimulatedMachine::kill);
-            scenario.context.random().nextBytes(new byte[Long.BYTES]);
+            scenario.runMillis(11_000);
             scenario.startAll();
             Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
             SimulatedMachine restored = scenario.getLeader();
@@ -99,7 +98,7 @@ class ForkScenarioTests {
         Supplier<Scenario> factory = () -> new Scenario(3, profile);
         List<Image> images = recordAbandonedDisks(factory, abandoned -> abandoned.runMillis(10_000));
         try (Scenario scenario = factory.get()) {
-            forkHistory(scenario, /* delayMillis= */ 100);
+            forkHistory(scenario, /* delayMillis= */ 11_000);
             Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
             scenario.runMillis(500);
             scenario.getMachines().forEach(SimulatedMachine::kill);
@@ -115,6 +114,32 @@ class ForkScenarioTests {
             assertThat(intact.getStatus().health().warnings()).anyMatch(text -> text.contains("replicaIds=[3]"));
             scenario.startAll();
             scenario.waitUntil(() -> !restored.hasAbandonedDisk());
+            scenario.checkPurchased(purchase);
+        }
+    }
+
+    @Test
+    void majorityOnAbandonedImagesElectsNoLeaderBesideAReplicaOfTheLaterHistory() {
+        Supplier<Scenario> factory = () -> new Scenario(3, profile);
+        List<Image> images = recordAbandonedDisks(factory, abandoned -> abandoned.runMillis(1000));
+        try (Scenario scenario = factory.get()) {
+            forkHistory(scenario, /* delayMillis= */ 5000);
+            Command.Buy purchase = scenario.buySeat(scenario.getLeader(), 0);
+            SimulatedMachine intact = scenario.getLeader();
+            List<SimulatedMachine> restored = scenario.listFollowers();
+            for (SimulatedMachine machine : restored) {
+                machine.kill();
+                machine.restoreAbandonedDisk(images.get(machine.getId() - 1), RestoreMode.ROLL_BACK_BLOCKS);
+            }
+
+            scenario.startAll();
+
+            scenario.checkUnavailable(scenario.getMachines());
+            assertThat(intact.getStartCount()).isEqualTo(2);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            restored.forEach(machine -> machine.getDisk().erase());
+            restored.getFirst().forceVoting();
+            scenario.startAll();
             scenario.checkPurchased(purchase);
         }
     }
@@ -152,7 +177,8 @@ class ForkScenarioTests {
             }
 
             scenario.startAll();
-            scenario.waitUntil(() -> scenario.getMachines().stream().noneMatch(SimulatedMachine::hasAbandonedDisk));
+            scenario.waitUntil(
+                    () -> added.getStartCount() > 1 && added.getMembership().isInitial());
 
             scenario.cluster.retireMachine(added);
             scenario.checkPurchased(purchase);
@@ -203,6 +229,25 @@ class ForkScenarioTests {
 
             assertThatThrownBy(() -> new StoppedDirectories(disks))
                     .hasMessageContainingAll("different histories", "replica-1", "replica-3");
+        }
+    }
+
+    @Test
+    void directoryWithFilesOfBothHistoriesIsNotForcedAndStartsEmpty() {
+        Supplier<Scenario> factory = () -> new Scenario(3, profile);
+        List<Image> images = recordAbandonedDisks(factory, abandoned -> abandoned.runMillis(500));
+        try (Scenario scenario = factory.get()) {
+            forkHistory(scenario, /* delayMillis= */ 100);
+            scenario.runMillis(3000);
+            SimulatedMachine restored = scenario.getMachines().getLast();
+            restored.kill();
+
+            restored.restoreAbandonedDisk(images.getLast(), RestoreMode.OVERWRITE_IN_PLACE);
+
+            assertThatThrownBy(restored::forceVoting).hasMessageContaining("abandoned history");
+            restored.start();
+            assertThat(restored.getStatus().commitIndex()).isZero();
+            scenario.checkProgress();
         }
     }
 

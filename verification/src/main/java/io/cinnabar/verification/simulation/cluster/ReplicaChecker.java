@@ -24,6 +24,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     private long matchingDigestIndex;
     private boolean wasCorrupted;
     private boolean wasDuplicated;
+    private boolean mayHaveOtherHistory;
 
     /** An added replica is stale, and may find what an interrupted first start left, until the process that is promoted ends. */
     private boolean isDiskNew;
@@ -99,6 +100,7 @@ public final class ReplicaChecker implements ReplicaObserver {
     public void onLeaderKnown(long term, int leaderId) {
         context.trace("replica %d: term=%d leaderId=%d", replicaId, term, leaderId);
         context.oracle().checkLeader(term, leaderId);
+        mayHaveOtherHistory = false;
         if (leaderId == replicaId && hasGap.getAsBoolean()) {
             context.counters().increment(Counter.LEADERS_WITH_GAP);
         }
@@ -113,7 +115,9 @@ public final class ReplicaChecker implements ReplicaObserver {
 
     @Override
     public void onEntryDispatched(LogEntry entry) {
-        context.oracle().checkEntry(replicaId, entry);
+        if (!mayHaveOtherHistory) {
+            context.oracle().checkEntry(replicaId, entry);
+        }
     }
 
     @Override
@@ -123,7 +127,7 @@ public final class ReplicaChecker implements ReplicaObserver {
         if (context.oracle().isExpectedDigest(digest)) {
             matchingDigestIndex = Math.max(matchingDigestIndex, digest.index());
             mayBeDiverged &= digest.index() <= corruptionIndex;
-        } else if (!mayBeDiverged) {
+        } else if (!mayBeDiverged && !mayHaveOtherHistory) {
             throw Invariant.DIGEST_MATCHES_ORACLE.createViolation("replicaId=%d computed %s", replicaId, digest);
         }
     }
@@ -188,6 +192,15 @@ public final class ReplicaChecker implements ReplicaObserver {
 
     void expectEmptyDisk() {
         isDiskNew = true;
+    }
+
+    /** Until the replica follows a leader, it may execute entries that the oracle does not have. */
+    void expectOtherHistory() {
+        mayHaveOtherHistory = true;
+    }
+
+    boolean mayHaveOtherHistory() {
+        return mayHaveOtherHistory;
     }
 
     void onPromoted() {

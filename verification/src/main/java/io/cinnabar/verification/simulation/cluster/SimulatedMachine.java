@@ -18,10 +18,8 @@ import io.cinnabar.reader.ReaderService;
 import io.cinnabar.replica.AbandonedHistoryException;
 import io.cinnabar.replica.Replica;
 import io.cinnabar.replica.ReplicaEnvironment;
-import io.cinnabar.replica.ReplicaObserver;
 import io.cinnabar.replica.ReplicaRegistry;
 import io.cinnabar.replica.request.RequestBatch;
-import io.cinnabar.replica.storage.AbandonedData;
 import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.storage.checkpoint.UncertainCommitException;
 import io.cinnabar.storage.file.DamagedFileException;
@@ -73,7 +71,6 @@ public final class SimulatedMachine {
     private Consumer<Membership> membershipListener = _ -> {};
     private Membership membership;
     private boolean isRetired;
-    private boolean hasAbandonedDisk;
     private MachineProfile profile;
     private VersionRange release;
     private @Nullable RunningReplica process;
@@ -276,17 +273,17 @@ public final class SimulatedMachine {
     }
 
     /**
-     * Restores the disk of another history, which is that of a second simulation with the same seed. Until the replica has
-     * removed that data, the oracle checks its replies but not what it executes. No process may be running.
+     * Restores the disk of another history, which is that of a second simulation with the same seed. Until the replica
+     * follows a leader, the oracle checks its replies but not what it executes. No process may be running.
      */
     public void restoreAbandonedDisk(MemoryFileSystem.Image image, MemoryFileSystem.RestoreMode mode) {
         network.allowForks();
         disk.restore(image, mode);
-        hasAbandonedDisk = true;
+        checker.expectOtherHistory();
     }
 
     public boolean hasAbandonedDisk() {
-        return hasAbandonedDisk;
+        return checker.mayHaveOtherHistory();
     }
 
     /** Is {@code cinnabar force-vote}. No process may be running. */
@@ -396,11 +393,6 @@ public final class SimulatedMachine {
     }
 
     private void openReplica() {
-        if (disk.exists(AbandonedData.MARKER_NAME)) {
-            AbandonedData.removeFiles(disk, AbandonedData.MARKER_NAME, disk::delete);
-            context.trace("replica %d: the abandoned data is removed", getId());
-            hasAbandonedDisk = false;
-        }
         EventQueue events = context.events();
         long nanoOffset = context.random().nextLong(1_000_000 * EventQueue.SECOND);
         SimulatedThreads threads = new SimulatedThreads(context, profile, disk, this::runTask);
@@ -430,15 +422,10 @@ public final class SimulatedMachine {
                 incarnation,
                 storage.directory().getClusterVersion());
         ChangeFeed feed = new ChangeFeed(environment, profile.getFeedSettings());
-        Replica replica = Replica.start(
-                environment,
-                profile.settings(),
-                storage,
-                hasAbandonedDisk ? ReplicaObserver.NONE : checker,
-                registry -> {
-                    feed.register(registry);
-                    registerReaderService(environment, storage, registry);
-                });
+        Replica replica = Replica.start(environment, profile.settings(), storage, checker, registry -> {
+            feed.register(registry);
+            registerReaderService(environment, storage, registry);
+        });
         process =
                 new RunningReplica(replica, feed, threads, replica.getPeerListener(), fence, environment.membership());
         fence.start(process.listener()::onSuperseded);
@@ -519,9 +506,11 @@ public final class SimulatedMachine {
         if (disk.isCrashed()) {
             context.counters().increment(Counter.CRASHES_IN_WRITE);
             exit();
-        } else if (process != null && !hasAbandonedDisk) {
-            gaps.observeStep(
-                    this, process.replica().getGapIndex(), process.replica().getSkipPoint());
+        } else if (process != null) {
+            if (!hasAbandonedDisk()) {
+                gaps.observeStep(
+                        this, process.replica().getGapIndex(), process.replica().getSkipPoint());
+            }
             observeMembership(process.membership().get());
         }
     }
