@@ -46,6 +46,7 @@ final class DefinitionReplacement {
     private final EventEmitter events;
     private final DepartureDefinition oldDefinition;
     private final DepartureDefinition newDefinition;
+    private final boolean rejectsGainedRestrictions;
     private final IntArrayList liveShares = new IntArrayList();
 
     /** The new index of each old stop, or {@link StopMatcher#DROPPED}. */
@@ -68,6 +69,7 @@ final class DefinitionReplacement {
         this.newDefinition = newDefinition;
         departure = workspace.departures.get(0);
         booking = workspace.booking;
+        rejectsGainedRestrictions = workspace.departures.getRules().rejectsGainedRestrictions();
         events = workspace.departures.getEvents();
         BookingTable table = departure.getBookings();
         table.forEachShare(share -> {
@@ -339,10 +341,12 @@ final class DefinitionReplacement {
         if (!keptSeats.get(seat)) {
             Coach oldCoach = oldDefinition.coaches().get(Line.getCoachIndex(seat));
             Coach newCoach = newDefinition.coaches().get(Line.getCoachIndex((char) newSeats[seat]));
+            String label = oldCoach.seatLabels().get(Line.getSeatIndex(seat));
             keptSeats.set(
                     seat,
-                    oldCoach.isSeatKept(
-                            oldCoach.seatLabels().get(Line.getSeatIndex(seat)), newCoach, line.dependsOnCompartment()));
+                    rejectsGainedRestrictions
+                            ? oldCoach.isSeatKept(label, newCoach, line.dependsOnCompartment())
+                            : oldCoach.losesNoGuarantee(label, newCoach, line.dependsOnCompartment()));
         }
         return !keptSeats.get(seat);
     }

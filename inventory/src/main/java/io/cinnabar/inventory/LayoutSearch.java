@@ -14,7 +14,8 @@ final class LayoutSearch {
     private LayoutSearch() {}
 
     /** Fills in the line's seats, and for a whole compartment their count. Returns false if too few match. */
-    static boolean findSeats(StoredDeparture departure, Line line, int classIndex, SeatCriteria criteria) {
+    static boolean findSeats(
+            StoredDeparture departure, Line line, int classIndex, int excludedCoachMask, SeatCriteria criteria) {
         DepartureHeader header = departure.getHeader();
         BitSet freeSeats = new BitSet();
         for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
@@ -22,7 +23,7 @@ final class LayoutSearch {
             freeSeats.set(
                     firstNumber,
                     firstNumber + header.getSeatCount(coachIndex),
-                    header.getClassIndex(coachIndex) == classIndex);
+                    header.getClassIndex(coachIndex) == classIndex && (excludedCoachMask & 1 << coachIndex) == 0);
         }
         freeSeats.and(readColumns(
                 departure, column -> departure.getSeats().getFreeSeats(column, line.fromStop, line.toStop)));

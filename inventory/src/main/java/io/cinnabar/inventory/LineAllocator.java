@@ -170,8 +170,14 @@ final class LineAllocator {
         if (requested.classIndex >= header.getClassCount()) {
             return Cause.CLASS_NOT_FOUND;
         }
+        int requestedCount = line.seatCount;
         if (!findBestSeats(header, requested)) {
             return criteria.getShortageCause();
+        }
+        if (line.seatCount > requestedCount
+                && request.opcode == Opcode.REACCOMMODATE
+                && departures.getRules().storesBoughtSeatCounts()) {
+            line.setBoughtSeatCount(requestedCount);
         }
         return line.isWholeCompartment() && exceedsLimits(1 << line.keyIndex) ? Cause.BOOKING_TOO_LARGE : null;
     }
@@ -179,13 +185,14 @@ final class LineAllocator {
     private boolean findBestSeats(DepartureHeader header, Request.RequestedLine requested) {
         Line line = requested.line;
         SeatCriteria criteria = requested.getCriteria();
+        int excludedCoachMask = requested.options == null ? 0 : requested.options.excludedCoachMask();
         if (header.hasLayout()) {
             StoredDeparture departure = departures.get(line.keyIndex);
             if (!criteria.equals(SeatCriteria.NONE) || departure.getLayout().hasCompartments(requested.classIndex)) {
-                return LayoutSearch.findSeats(departure, line, requested.classIndex, criteria);
+                return LayoutSearch.findSeats(departure, line, requested.classIndex, excludedCoachMask, criteria);
             }
         }
-        return !criteria.isBinding() && seatSearch.findSeats(line, requested.classIndex);
+        return !criteria.isBinding() && seatSearch.findSeats(line, requested.classIndex, excludedCoachMask);
     }
 
     private boolean overridesClosedSales(DepartureHeader header, Line line) {

@@ -36,6 +36,8 @@ final class Queries {
     /** They end a manifest unless all are empty. A client of release 0.2 ignores them. */
     private final ByteWriter trailers = new ByteWriter();
 
+    private final ByteWriter boughtSeatCounts = new ByteWriter();
+
     private final int[] freeSeatCounts = new int[Limits.MAX_COACHES];
 
     /** Per column of a matrix: its free seats, and how many the earlier columns have. */
@@ -60,6 +62,7 @@ final class Queries {
             if (!encoder.writeBookingTrailer(result)) {
                 result.truncate(length);
             }
+            encoder.writeBoughtSeatCounts(result, 0);
         }
         return cause;
     }
@@ -155,16 +158,19 @@ final class Queries {
         int count = 0;
         boolean hasTrailers = false;
         trailers.truncate(0);
+        boughtSeatCounts.truncate(0);
         while (count < Math.min(selectedCount, request.maxBookingCount)
                 && result.getLength() - countOffset < maxPageBytes) {
             departures.get(0).getBookings().read(lowestBookings.getShare(count), workspace.booking);
+            encoder.writeBoughtSeatCounts(boughtSeatCounts, count);
             count++;
             encoder.writeBooking(result, request.flag);
             hasTrailers |= encoder.writeBookingTrailer(trailers);
         }
         Bytes.putShort(result.getArray(), countOffset, count);
         result.writeBoolean(count < selectedCount)
-                .writeBytes(trailers.getArray(), 0, hasTrailers ? trailers.getLength() : 0);
+                .writeBytes(trailers.getArray(), 0, hasTrailers ? trailers.getLength() : 0)
+                .writeBytes(boughtSeatCounts.getArray(), 0, boughtSeatCounts.getLength());
         return null;
     }
 

@@ -195,10 +195,16 @@ final class Request {
     }
 
     int getSinceVersion() {
+        int optionsVersion = 0;
         for (int index = 0; index < lineCount; index++) {
-            if (lines[index].options != null) {
-                return FormatVersion.V7;
+            SaleOptions options = lines[index].options;
+            if (options != null) {
+                optionsVersion = Math.max(
+                        optionsVersion, options.excludedCoachMask() == 0 ? FormatVersion.V7 : FormatVersion.V8);
             }
+        }
+        if (optionsVersion != 0) {
+            return optionsVersion;
         }
         boolean hasDefinition = opcode == Opcode.LOAD_DEPARTURE
                 || opcode == Opcode.IMPORT_DEPARTURE

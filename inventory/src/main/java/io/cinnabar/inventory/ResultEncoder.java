@@ -94,6 +94,21 @@ final class ResultEncoder {
         return booking.hasSale() || termsMask != 0 || disruptedLineMask != 0;
     }
 
+    /**
+     * Writes u16 {@code bookingIndex}, u8 line number and u8 count for each line that has a {@link Line#getBoughtSeatCount}.
+     * These follow all trailers, because release 0.3.0 ignores only the end of a result.
+     */
+    void writeBoughtSeatCounts(ByteWriter result, int bookingIndex) {
+        for (int remaining = booking.getLineMask(); remaining != 0; remaining &= remaining - 1) {
+            int count = booking.getFirstLine(remaining).getBoughtSeatCount();
+            if (count != 0) {
+                result.writeShort(bookingIndex)
+                        .writeByte(Integer.numberOfTrailingZeros(remaining))
+                        .writeByte(count);
+            }
+        }
+    }
+
     private void writeStatus(ByteWriter result) {
         result.writeEnum(booking.isHeld() ? BookingStatus.HELD : BookingStatus.PURCHASED);
         Varints.write(result, booking.getVersion());

@@ -28,14 +28,16 @@ final class SeatSearch {
     }
 
     /** Fills in the line's seats, in ascending order. Returns false if the class has too few free seats. */
-    boolean findSeats(Line line, int classIndex) {
+    boolean findSeats(Line line, int classIndex, int excludedCoachMask) {
         DepartureHeader header = departures.getHeader(line.keyIndex);
         cachedColumn = -1;
         int nonFullCoachMask = 0;
         int sufficientCoachMask = 0;
         int totalFreeCount = 0;
         for (int coachIndex = 0; coachIndex < header.getCoachCount(); coachIndex++) {
-            int freeCount = header.getClassIndex(coachIndex) == classIndex ? readFreeSeats(coachIndex, line) : 0;
+            int freeCount = header.getClassIndex(coachIndex) == classIndex && (excludedCoachMask & 1 << coachIndex) == 0
+                    ? readFreeSeats(coachIndex, line)
+                    : 0;
             if (freeCount >= line.seatCount) {
                 if (takeAdjacentSeats(coachIndex, line)) {
                     return true;

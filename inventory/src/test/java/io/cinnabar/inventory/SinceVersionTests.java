@@ -14,6 +14,7 @@ import io.cinnabar.protocol.inventory.KeyedCommand;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Precondition;
 import io.cinnabar.protocol.inventory.SaleOptions;
+import io.cinnabar.protocol.inventory.SeatCriteria;
 import io.cinnabar.protocol.inventory.Stop;
 import java.time.LocalDate;
 import java.util.List;
@@ -49,6 +50,16 @@ class SinceVersionTests {
                 .isEqualTo(FormatVersion.V7);
         assertThat(getSinceVersion(new Command.Hold(new BookingId(1, 1), List.of(line))))
                 .isEqualTo(FormatVersion.V7);
+    }
+
+    @Test
+    void excludedCoachesNeedVersion8() {
+        LineRequest plain = new LineRequest.BestAvailable(DEPARTURE, 0, 1, 0, 1, 0, new SaleOptions("saver", false));
+        LineRequest excluding = new LineRequest.BestAvailable(
+                DEPARTURE, 0, 1, 0, 1, 0, new SaleOptions(null, false, SeatCriteria.NONE, 1));
+
+        assertThat(getSinceVersion(new Command.Hold(new BookingId(1, 1), List.of(plain, excluding))))
+                .isEqualTo(FormatVersion.V8);
     }
 
     private static int getSinceVersion(Operation<?> operation) {

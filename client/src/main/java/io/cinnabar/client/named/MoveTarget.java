@@ -69,13 +69,15 @@ final class MoveTarget {
             for (BookedLine line : lines) {
                 if (line.seats().isEmpty()) {
                     SaleOptions options = new SaleOptions(line.terms().quota(), true);
-                    parties.add(new Party(resolveRequest(source, line, null, line.countTickets(), options), null));
+                    parties.add(
+                            new Party(resolveRequest(source, line, null, null, line.countTickets(), options), null));
                 }
                 SeatGroup.groupSeats(
                                 line.seats(),
                                 line.terms(),
                                 source.getDefinition().coaches())
-                        .forEach((model, seats) -> parties.add(resolveParty(source, line, model, seats.size())));
+                        .forEach((model, seats) -> parties.add(resolveParty(
+                                source, line, model, Math.min(seats.size(), booking.countBoughtTickets(line)))));
             }
         } catch (UnresolvedNameException e) {
             return completedFuture(NamedResult.reject(e.getRejection()));
@@ -109,7 +111,12 @@ final class MoveTarget {
     }
 
     private LineRequest.BestAvailable resolveRequest(
-            DepartureView source, BookedLine line, @Nullable String travelClass, int seatCount, SaleOptions options) {
+            DepartureView source,
+            BookedLine line,
+            @Nullable String travelClass,
+            Coach.@Nullable Kind kind,
+            int seatCount,
+            SaleOptions options) {
         DepartureId id = view.summary().id();
         return (LineRequest.BestAvailable) view.resolver()
                 .resolveLine(new CompletedLine(
@@ -117,22 +124,20 @@ final class MoveTarget {
                                         id.getTrain(), id.getServiceDate(), null, null, null, travelClass, seatCount)
                                 .withOptions(options),
                         source.resolver().describeCall(line.fromStop()),
-                        source.resolver().describeCall(line.toStop())));
+                        source.resolver().describeCall(line.toStop()),
+                        kind));
     }
 
     /** The seats take no quota: a displaced passenger has paid, and must not use up the target's fares. */
     private Party resolveParty(DepartureView source, BookedLine line, SeatGroup model, int seatCount) {
-        LineRequest.BestAvailable request =
-                resolveRequest(source, line, model.travelClass(), seatCount, new SaleOptions(model.criteria()));
+        LineRequest.BestAvailable request = resolveRequest(
+                source, line, model.travelClass(), model.kind(), seatCount, new SaleOptions(model.criteria()));
         String travelClass = view.getDefinition().getClasses().get(request.classIndex());
-        List<Coach> coaches = view.getDefinition().coaches().stream()
-                .filter(coach -> coach.travelClass().equals(travelClass))
-                .toList();
-        // Best available does not tell a seat from a berth.
-        if (coaches.stream().anyMatch(coach -> coach.kind() != model.kind())) {
+        SeatGroup group = new SeatGroup(travelClass, model.kind(), model.criteria());
+        if (view.getDefinition().coaches().stream().noneMatch(group::matches)) {
             throw new UnresolvedNameException(new NamedRejection(Cause.CLASS_NOT_FOUND));
         }
-        return new Party(request, new SeatGroup(travelClass, model.kind(), model.criteria()));
+        return new Party(request, group);
     }
 
     /** Returns the lines of {@code booking} on all departures, without {@code movedLines}. A manifest has those of one departure. */

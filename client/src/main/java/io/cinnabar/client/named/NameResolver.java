@@ -14,6 +14,7 @@ import io.cinnabar.protocol.inventory.LegRange;
 import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Rejection;
+import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.Seat;
 import io.cinnabar.protocol.inventory.SeatMap;
 import io.cinnabar.protocol.inventory.Stop;
@@ -203,14 +204,34 @@ final class NameResolver {
                     id, legs.fromStop(), legs.toStop(), resolveSeats(line.seats()), hash, line.toOptions());
         }
         int seatCount = requireNonNullElse(line.seatCount(), 1);
+        int classIndex = resolveClass(line.travelClass());
+        SaleOptions options = line.toOptions();
+        int excludedCoachMask = completed.kind() == null ? 0 : findOtherKindMask(classIndex, completed.kind());
         return new LineRequest.BestAvailable(
                 id,
                 legs.fromStop(),
                 legs.toStop(),
-                resolveClass(line.travelClass()),
+                classIndex,
                 seatCount,
                 hash,
-                line.toOptions());
+                excludedCoachMask == 0
+                        ? options
+                        : new SaleOptions(
+                                options.quota(), options.withoutSeat(), options.criteria(), excludedCoachMask));
+    }
+
+    /** Returns a bit for each coach of a class that is not of {@code kind}, or 0 if none is of that kind. */
+    private int findOtherKindMask(int classIndex, Coach.Kind kind) {
+        int otherKindMask = 0;
+        boolean hasKind = false;
+        for (int index = 0; index < coaches.size(); index++) {
+            Coach coach = coaches.get(index);
+            if (coach.travelClass().equals(classes.get(classIndex))) {
+                hasKind |= coach.kind() == kind;
+                otherKindMask |= coach.kind() == kind ? 0 : 1 << index;
+            }
+        }
+        return hasKind ? otherKindMask : 0;
     }
 
     List<Seat> resolveSeats(List<NamedSeat> seats) {

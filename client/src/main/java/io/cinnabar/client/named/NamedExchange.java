@@ -3,6 +3,7 @@ package io.cinnabar.client.named;
 import io.cinnabar.protocol.inventory.BookedLine;
 import io.cinnabar.protocol.inventory.Booking;
 import io.cinnabar.protocol.inventory.BookingStatus;
+import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Rejection;
@@ -53,10 +54,10 @@ record NamedExchange(
             List<BookedLine> parts = splitCounterpart(line, counterparts, replaced, definitions);
             partsByLine.add(
                     parts.size() <= 1
-                            ? List.of(completeLine(line, line.seatCount(), counterparts, replaced, definitions))
+                            ? List.of(completeLine(line, line.seatCount(), counterparts, booking, definitions))
                             : parts.stream()
                                     .map(part -> completeLine(
-                                            line, part.countTickets(), List.of(part), replaced, definitions))
+                                            line, part.countTickets(), List.of(part), booking, definitions))
                                     .toList());
         }
         int partCount = partsByLine.stream().mapToInt(List::size).sum();
@@ -93,14 +94,15 @@ record NamedExchange(
             NamedLineRequest line,
             @Nullable Integer seatCount,
             List<BookedLine> counterparts,
-            List<BookedLine> replaced,
+            Booking booking,
             Definitions definitions) {
+        List<BookedLine> replaced = listReplacedLines(booking);
         CompletedLine.Call from =
                 line.from() != null ? null : getCommonCall("from", counterparts, BookedLine::fromStop, definitions);
         CompletedLine.Call to =
                 line.to() != null ? null : getCommonCall("to", counterparts, BookedLine::toStop, definitions);
         SaleOptions options = new InheritedOptions(counterparts, lines, definitions).completeOptions(line);
-        List<NamedLine> described = definitions.describeLines(replaced);
+
         boolean hasSeats = line.seats() != null;
         boolean needsClass = !hasSeats && line.travelClass() == null && !options.withoutSeat();
         NamedLineRequest request = new NamedLineRequest(
@@ -109,9 +111,24 @@ record NamedExchange(
                 line.from(),
                 line.to(),
                 line.seats(),
-                needsClass ? getCommonClass(described) : line.travelClass(),
-                hasSeats || seatCount != null ? seatCount : Integer.valueOf(getCommonSeatCount(described)));
-        return new CompletedLine(request.withOptions(options), from, to);
+                needsClass ? getCommonClass(definitions.describeLines(replaced)) : line.travelClass(),
+                hasSeats || seatCount != null ? seatCount : Integer.valueOf(getCommonSeatCount(booking, replaced)));
+        return new CompletedLine(
+                request.withOptions(options), from, to, needsClass ? findCommonKind(counterparts, definitions) : null);
+    }
+
+    /** Returns null unless the seats of {@code replaced} are all of one kind. */
+    private static Coach.@Nullable Kind findCommonKind(List<BookedLine> replaced, Definitions definitions) {
+        List<Coach.Kind> kinds = replaced.stream()
+                .flatMap(line -> line.seats().stream()
+                        .map(seat -> definitions
+                                .getResolver(line.departure())
+                                .getCoaches()
+                                .get(seat.coachIndex())
+                                .kind()))
+                .distinct()
+                .toList();
+        return kinds.size() == 1 ? kinds.get(0) : null;
     }
 
     @SuppressWarnings("NullAway") // javac drops the annotation of an array parameter from a compact constructor.
@@ -158,11 +175,11 @@ record NamedExchange(
     }
 
     /** Two lines on one departure may be for the same passengers or for others, so they imply no count. */
-    private static int getCommonSeatCount(List<NamedLine> replaced) {
+    private static int getCommonSeatCount(Booking booking, List<BookedLine> replaced) {
         List<Integer> seatCounts =
-                replaced.stream().map(NamedLine::countTickets).toList();
+                replaced.stream().map(booking::countBoughtTickets).toList();
         long departureCount =
-                replaced.stream().map(NamedLine::toDepartureId).distinct().count();
+                replaced.stream().map(BookedLine::departure).distinct().count();
         if (Set.copyOf(seatCounts).size() != 1 || departureCount < replaced.size()) {
             throw new IllegalArgumentException(
                     "the replaced lines have seatCounts=%s on departureCount=%d; give each new line a seat count"

@@ -1,6 +1,5 @@
 package io.cinnabar.client.named;
 
-import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DescribedReceipt;
 import io.cinnabar.protocol.inventory.Gender;
 import io.cinnabar.protocol.inventory.LineTerms;
@@ -60,10 +59,6 @@ public record NamedLine(
 
     private static NamedStop toStop(DescribedReceipt.Call call) {
         return new NamedStop(call.code(), call.name(), call.time());
-    }
-
-    DepartureId toDepartureId() {
-        return new DepartureId(train, date);
     }
 
     /** A seat with its class. */

@@ -78,11 +78,10 @@ record SeatGroup(String travelClass, Coach.Kind kind, SeatCriteria criteria) {
     }
 
     private static List<String> listRestrictions(Seat seat, LineTerms terms, List<Coach> coaches) {
+        Coach coach = coaches.get(seat.coachIndex());
         return terms.wholeCompartment()
                 ? List.of()
-                : listProperties(seat, coaches).stream()
-                        .filter(Coach::isRestricted)
-                        .toList();
+                : coach.listRestrictions(coach.seatLabels().get(seat.seatIndex()));
     }
 
     private static List<String> listProperties(Seat seat, List<Coach> coaches) {

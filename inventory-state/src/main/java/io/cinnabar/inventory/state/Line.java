@@ -17,6 +17,8 @@ public final class Line {
     private static final int GENDER_SHIFT = 16;
     private static final int GENDER_MASK = 3 << GENDER_SHIFT;
     private static final int WHOLE_COMPARTMENT_FLAG = 1 << 18;
+    private static final int BOUGHT_COUNT_SHIFT = 19;
+    private static final int BOUGHT_COUNT_MASK = 0x7F << BOUGHT_COUNT_SHIFT;
 
     public int keyIndex;
     public int fromStop;
@@ -77,9 +79,18 @@ public final class Line {
     }
 
     public void setCompartmentTerms(boolean isWhole, @Nullable Gender gender) {
-        terms = (terms & ~(GENDER_MASK | WHOLE_COMPARTMENT_FLAG))
+        terms = (terms & ~(GENDER_MASK | WHOLE_COMPARTMENT_FLAG | BOUGHT_COUNT_MASK))
                 | Gender.toCode(gender) << GENDER_SHIFT
                 | (isWhole ? WHOLE_COMPARTMENT_FLAG : 0);
+    }
+
+    /** Returns the seats that were bought if a move has given the line a larger whole compartment, and otherwise 0. */
+    public int getBoughtSeatCount() {
+        return (terms & BOUGHT_COUNT_MASK) >>> BOUGHT_COUNT_SHIFT;
+    }
+
+    public void setBoughtSeatCount(int count) {
+        terms = (terms & ~BOUGHT_COUNT_MASK) | count << BOUGHT_COUNT_SHIFT;
     }
 
     public int countTickets() {

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
  * answers adds a field, so that a stored log replays to the same replies and bytes.
  *
  * @param countsQuotasAsContent an import's condition that a departure is empty also fails if it has quotas
+ * @param rejectsGainedRestrictions a new definition cannot give a booked seat a restricted property
+ * @param storesBoughtSeatCounts a line that a move gives a larger compartment stores the seat count that was requested
  * @param hasStopTimes stop times and delays decide when sales close and a departure retires
  * @param hasDepartureStates a departure stores its whole state, and stays listed after an operator retires it
  * @param hasBookingHistory departures keep the used ids and forwards of bookings that ended or moved
@@ -37,6 +39,8 @@ import java.util.stream.IntStream;
 public record Rules(
         EngineRules engine,
         boolean countsQuotasAsContent,
+        boolean rejectsGainedRestrictions,
+        boolean storesBoughtSeatCounts,
         boolean hasStopTimes,
         boolean hasDepartureStates,
         boolean hasBookingHistory,
@@ -76,6 +80,8 @@ public record Rules(
         return new Rules(
                 EngineRules.forVersion(version),
                 /* countsQuotasAsContent= */ version >= FormatVersion.V8,
+                /* rejectsGainedRestrictions= */ version >= FormatVersion.V8,
+                /* storesBoughtSeatCounts= */ version >= FormatVersion.V8,
                 /* hasStopTimes= */ version >= FormatVersion.V3,
                 /* hasDepartureStates= */ version >= FormatVersion.V3,
                 /* hasBookingHistory= */ version >= FormatVersion.V3,

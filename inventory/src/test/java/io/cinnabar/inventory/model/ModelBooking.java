@@ -19,11 +19,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A booking of the naive model. All its departures share one instance. */
 final class ModelBooking {
-    record Line(ModelDeparture departure, int fromStop, int toStop, List<Seat> seats, LineTerms terms) {
+    record Line(
+            ModelDeparture departure,
+            int fromStop,
+            int toStop,
+            List<Seat> seats,
+            LineTerms terms,
+            int boughtSeatCount) {
         int countTickets() {
             return seats.size() + terms.withoutSeatCount();
         }
@@ -113,7 +120,8 @@ final class ModelBooking {
                         Collections.frequency(remaining, new LineSeat(lineNumber)),
                         line.terms().wholeCompartment()
                                 && cancelled.stream().noneMatch(seat -> seat.lineNumber() == lineNumber),
-                        line.terms().gender())));
+                        line.terms().gender()),
+                cancelled.stream().anyMatch(seat -> seat.lineNumber() == lineNumber) ? 0 : line.boughtSeatCount()));
         lines.values().removeIf(line -> line.countTickets() == 0);
     }
 
@@ -167,6 +175,11 @@ final class ModelBooking {
                         .filter(line ->
                                 lines.get(line.lineNumber()).departure().isDisrupted(line.fromStop(), line.toStop()))
                         .map(BookedLine::lineNumber)
-                        .toList());
+                        .toList(),
+                bookedLines.stream()
+                        .map(BookedLine::lineNumber)
+                        .filter(number -> lines.get(number).boughtSeatCount() > 0)
+                        .collect(Collectors.toMap(
+                                number -> number, number -> lines.get(number).boughtSeatCount())));
     }
 }

@@ -299,16 +299,18 @@ final class ModelDeparture {
 
     Line sellLine(LineRequest request, int maxSeatCount, boolean isByOperator, long now) {
         SaleOptions options = request.options();
+        List<Seat> seats = chooseSeats(request, isByOperator, now);
         Line line = new Line(
                 this,
                 request.fromStop(),
                 request.toStop(),
-                chooseSeats(request, isByOperator, now),
+                seats,
                 new LineTerms(
                         options.quota(),
                         options.withoutSeat() ? request.seatCount() : 0,
                         options.criteria().wholeCompartment(),
-                        options.criteria().gender()));
+                        options.criteria().gender()),
+                isByOperator && seats.size() > request.seatCount() ? request.seatCount() : 0);
         rejectIf(options.criteria().wholeCompartment() && line.seats().size() > maxSeatCount, Cause.BOOKING_TOO_LARGE);
         if (options.quota() != null) {
             Quota quota = quotas.get(options.quota());
@@ -354,8 +356,15 @@ final class ModelDeparture {
         }
         int classIndex = ((LineRequest.BestAvailable) request).classIndex();
         rejectIf(classIndex >= definition.getClasses().size(), Cause.CLASS_NOT_FOUND);
-        List<Seat> freeSeats = listFreeSeats(
-                request.fromStop(), request.toStop(), definition.getClasses().get(classIndex), now);
+        List<Seat> freeSeats =
+                listFreeSeats(
+                                request.fromStop(),
+                                request.toStop(),
+                                definition.getClasses().get(classIndex),
+                                now)
+                        .stream()
+                        .filter(seat -> (request.options().excludedCoachMask() >>> seat.coachIndex() & 1) == 0)
+                        .toList();
         int seatCount = request.seatCount();
         if (isBinding || definition.hasLayout()) {
             List<Seat> seats = seating.chooseSeats(freeSeats, seatCount, criteria, others);
@@ -399,7 +408,7 @@ final class ModelDeparture {
                         : line.seats().stream()
                                 .map(seat -> matchBookedSeat(seat, line.terms(), replacement))
                                 .toList();
-                movedLines.put(line, new Line(this, fromStop, toStop, seats, line.terms()));
+                movedLines.put(line, new Line(this, fromStop, toStop, seats, line.terms(), line.boughtSeatCount()));
             }
         }
         List<Integer> newStops = List.copyOf(usedStops.values());
@@ -524,7 +533,7 @@ final class ModelDeparture {
                 Cause.BOOKED_SEAT_AFFECTED);
         ModelSeating before = new ModelSeating(definition);
         ModelSeating after = new ModelSeating(replacement);
-        rejectIf(!after.listRestrictions(match).containsAll(before.listRestrictions(seat)), Cause.BOOKED_SEAT_AFFECTED);
+        rejectIf(!after.listRestrictions(match).equals(before.listRestrictions(seat)), Cause.BOOKED_SEAT_AFFECTED);
         rejectIf(
                 (terms.wholeCompartment() || terms.gender() != null)
                         && !before.findCompartment(seat).stream()

@@ -412,7 +412,7 @@ final class ModelInventory {
         }
         for (LineRequest line : command.lines()) {
             int mask = line instanceof LineRequest.NamedSeats named
-                    ? new Line(null, 0, 0, named.seats(), LineTerms.NONE).getCoachMask()
+                    ? new Line(null, 0, 0, named.seats(), LineTerms.NONE, 0).getCoachMask()
                     : -1;
             masks.merge(line.departure().getSegmentKey(), mask, (left, right) -> left | right);
         }

@@ -303,7 +303,8 @@ final class OperationGenerator {
                 .filter(found -> !found.quotas.isEmpty())
                 .isPresent();
         if (!isChosen(hasQuotas ? 40 : 1)) {
-            return new SaleOptions(createCriteria(hasNamedSeats));
+            return new SaleOptions(
+                    null, false, createCriteria(hasNamedSeats), !hasNamedSeats && isChosen(5) ? random.nextInt(8) : 0);
         }
         int number = isChosen(2) ? 65 : random.nextInt(3);
         boolean isWithoutSeat = !hasNamedSeats && isChosen(number == 0 ? 90 : 5);

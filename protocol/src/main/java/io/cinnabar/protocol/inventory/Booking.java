@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lines in order of line number
  * @param details empty for a hold, and after erasure
  * @param disruptedLineNumbers the lines whose departure, or whose first or last stop, is cancelled, in ascending order
+ * @param boughtSeatCounts by line number, for each line to which a move has given a larger whole compartment; empty in a {@link BookingScan}
  */
 public record Booking(
         BookingReference reference,
@@ -26,7 +29,54 @@ public record Booking(
         List<BookedLine> lines,
         byte[] details,
         Sale sale,
-        List<Integer> disruptedLineNumbers) {
+        List<Integer> disruptedLineNumbers,
+        Map<Integer, Integer> boughtSeatCounts) {
+
+    /** Creates a booking whose lines have the seats that were bought. */
+    public Booking(
+            BookingReference reference,
+            BookingStatus status,
+            int version,
+            long expiryTime,
+            List<BookedLine> lines,
+            byte[] details,
+            Sale sale,
+            List<Integer> disruptedLineNumbers) {
+        this(reference, status, version, expiryTime, lines, details, sale, disruptedLineNumbers, Map.of());
+    }
+
+    /** Returns how many of the tickets of {@code line}, or of a part of it, its replacement needs. */
+    public int countBoughtTickets(BookedLine line) {
+        return boughtSeatCounts.getOrDefault(line.lineNumber(), line.countTickets());
+    }
+
+    /** Reads a result that ends with one booking. */
+    static Booking readToEnd(ByteReader reader) {
+        Booking[] bookings = {readWithSale(reader)};
+        readBoughtSeatCounts(reader, bookings);
+        return bookings[0];
+    }
+
+    /** Reads the end of a result, and replaces the {@code bookings} that it names. */
+    static void readBoughtSeatCounts(ByteReader reader, Booking[] bookings) {
+        while (reader.getRemaining() > 0) {
+            int index = reader.readUnsignedShort();
+            Booking old = bookings[index];
+            Map<Integer, Integer> counts = new HashMap<>(old.boughtSeatCounts);
+            counts.put(reader.readUnsignedByte(), reader.readUnsignedByte());
+            bookings[index] = new Booking(
+                    old.reference,
+                    old.status,
+                    old.version,
+                    old.expiryTime,
+                    old.lines,
+                    old.details,
+                    old.sale,
+                    old.disruptedLineNumbers,
+                    Map.copyOf(counts));
+        }
+    }
+
     static Booking readWithSale(ByteReader reader) {
         return read(reader).addSale(reader);
     }
@@ -91,6 +141,7 @@ public record Booking(
                 && expiryTime == booking.expiryTime
                 && sale.equals(booking.sale)
                 && disruptedLineNumbers.equals(booking.disruptedLineNumbers)
+                && boughtSeatCounts.equals(booking.boughtSeatCounts)
                 && lines.equals(booking.lines)
                 && Arrays.equals(details, booking.details);
     }

@@ -99,19 +99,26 @@ public record Coach(
                         .orElse(List.of());
     }
 
+    /** Returns those properties of a seat that are {@link #isRestricted restricted}. */
+    public List<String> listRestrictions(String seatLabel) {
+        return listProperties(seatLabel).stream().filter(Coach::isRestricted).toList();
+    }
+
     /**
-     * Returns whether a passenger can stay on the seat with this label in {@code replacement}, which has it. It must keep its class,
-     * kind and restricted properties, and the seats of its compartment if the line {@link LineTerms#dependsOnCompartment}.
+     * Returns whether a passenger can stay on the seat with this label in {@code replacement}, which has it. It must have the same class,
+     * kind and restricted properties, and the same compartment if the line {@link LineTerms#dependsOnCompartment}. A line does
+     * not store what it required, so a gained restricted property would become its requirement.
      */
     public boolean isSeatKept(String seatLabel, Coach replacement, boolean dependsOnCompartment) {
+        return losesNoGuarantee(seatLabel, replacement, dependsOnCompartment)
+                && listRestrictions(seatLabel).containsAll(replacement.listRestrictions(seatLabel));
+    }
+
+    /** As {@link #isSeatKept}, but the seat may gain restricted properties, as it could before format version 8. */
+    public boolean losesNoGuarantee(String seatLabel, Coach replacement, boolean dependsOnCompartment) {
         return travelClass.equals(replacement.travelClass)
                 && kind == replacement.kind
-                && (seatProperties == null
-                        || replacement
-                                .listProperties(seatLabel)
-                                .containsAll(listProperties(seatLabel).stream()
-                                        .filter(Coach::isRestricted)
-                                        .toList()))
+                && replacement.listRestrictions(seatLabel).containsAll(listRestrictions(seatLabel))
                 && (!dependsOnCompartment
                         || Set.copyOf(findCompartment(seatLabel))
                                 .equals(Set.copyOf(replacement.findCompartment(seatLabel))));

@@ -16,6 +16,7 @@ public record ManifestPage(List<Booking> bookings, @Nullable BookingId nextCurso
         Arrays.setAll(bookings, index -> Booking.read(reader));
         boolean hasNextPage = reader.readBoolean();
         Arrays.setAll(bookings, index -> bookings[index].addSale(reader));
+        Booking.readBoughtSeatCounts(reader, bookings);
         return new ManifestPage(
                 List.of(bookings),
                 hasNextPage ? bookings[bookings.length - 1].reference().id() : null);

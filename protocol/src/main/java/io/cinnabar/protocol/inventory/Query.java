@@ -43,7 +43,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
 
         @Override
         public Result<Booking> decodeResult(ByteReader reader) {
-            return ResultCodec.readResult(reader, Booking::readWithSale);
+            return ResultCodec.readResult(reader, Booking::readToEnd);
         }
     }
 
@@ -62,7 +62,7 @@ public sealed interface Query<T> extends Operation<Result<T>> {
 
         @Override
         public Result<Booking> decodeResult(ByteReader reader) {
-            return ResultCodec.readResult(reader, Booking::readWithSale);
+            return ResultCodec.readResult(reader, Booking::readToEnd);
         }
 
         /** Converts the valid {@link GetBooking} at {@code offset}, with which {@code writer} ends. */

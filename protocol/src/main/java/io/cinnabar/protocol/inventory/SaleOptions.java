@@ -10,9 +10,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param quota the exact name of the quota from which it takes a ticket for each seat, or null
  * @param withoutSeat whether it takes only the quota's tickets. The line must be best available, and its class is ignored.
+ * @param excludedCoachMask a bit for the index of each coach from which a best-available line takes no seat; needs format version 8
  */
-public record SaleOptions(@Nullable String quota, boolean withoutSeat, SeatCriteria criteria) {
+public record SaleOptions(@Nullable String quota, boolean withoutSeat, SeatCriteria criteria, int excludedCoachMask) {
     public static final SaleOptions NONE = new SaleOptions(null, false);
+
+    private static final int WITHOUT_SEAT_FLAG = 1;
+    private static final int EXCLUDED_COACHES_FLAG = 2;
 
     public SaleOptions {
         if (quota != null) {
@@ -23,6 +27,10 @@ public record SaleOptions(@Nullable String quota, boolean withoutSeat, SeatCrite
         if (withoutSeat && !criteria.equals(SeatCriteria.NONE)) {
             throw new IllegalArgumentException("a ticket without a seat has no seat properties and no compartment");
         }
+    }
+
+    public SaleOptions(@Nullable String quota, boolean withoutSeat, SeatCriteria criteria) {
+        this(quota, withoutSeat, criteria, 0);
     }
 
     public SaleOptions(@Nullable String quota, boolean withoutSeat) {
@@ -45,6 +53,9 @@ public record SaleOptions(@Nullable String quota, boolean withoutSeat, SeatCrite
         if (withoutSeat) {
             throw new IllegalArgumentException("a line without a seat cannot name seats");
         }
+        if (excludedCoachMask != 0) {
+            throw new IllegalArgumentException("a line that names its seats excludes no coaches");
+        }
         if (criteria.wholeCompartment() || !criteria.preferred().isEmpty()) {
             throw new IllegalArgumentException(
                     "a line that names its seats has no preferred properties, and asks for no whole compartment");
@@ -53,14 +64,26 @@ public record SaleOptions(@Nullable String quota, boolean withoutSeat, SeatCrite
 
     public void write(ByteWriter writer) {
         DefinitionCodec.writeText(writer, quota == null ? "" : quota);
-        criteria.write(writer.writeBoolean(withoutSeat));
+        criteria.write(writer.writeByte(
+                (withoutSeat ? WITHOUT_SEAT_FLAG : 0) | (excludedCoachMask != 0 ? EXCLUDED_COACHES_FLAG : 0)));
+        if (excludedCoachMask != 0) {
+            writer.writeInt(excludedCoachMask);
+        }
     }
 
     public static SaleOptions read(ByteReader reader, boolean hasNamedSeats) {
         String quota = DefinitionCodec.readText(reader);
         try {
-            SaleOptions options =
-                    new SaleOptions(quota.isEmpty() ? null : quota, reader.readBoolean(), SeatCriteria.read(reader));
+            int flags = reader.readUnsignedByte();
+            Limits.checkRange("flags", flags, 0, WITHOUT_SEAT_FLAG | EXCLUDED_COACHES_FLAG);
+            SaleOptions options = new SaleOptions(
+                    quota.isEmpty() ? null : quota,
+                    (flags & WITHOUT_SEAT_FLAG) != 0,
+                    SeatCriteria.read(reader),
+                    (flags & EXCLUDED_COACHES_FLAG) == 0 ? 0 : reader.readInt());
+            if ((flags & EXCLUDED_COACHES_FLAG) != 0 && options.excludedCoachMask == 0) {
+                throw new IllegalArgumentException("flags=%d has an empty excludedCoachMask".formatted(flags));
+            }
             if (hasNamedSeats) {
                 options.checkNamedSeats();
             }

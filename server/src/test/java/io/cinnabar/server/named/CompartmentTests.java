@@ -3,7 +3,10 @@ package io.cinnabar.server.named;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.client.named.NamedLine;
+import io.cinnabar.client.named.NamedLineRequest;
+import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.client.named.NamedResult;
+import io.cinnabar.client.named.NamedSeat;
 import io.cinnabar.client.named.ReaccommodationReport;
 import io.cinnabar.protocol.inventory.Change;
 import io.cinnabar.protocol.inventory.Coach;
@@ -21,6 +24,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -131,6 +135,66 @@ class CompartmentTests extends NamedInventoryTestBase {
                 .isEqualTo(forecast.unplaced())
                 .flatMap(ReaccommodationReport.Unplaced::causes)
                 .containsExactly(Cause.NO_MATCHING_SEATS);
+    }
+
+    @Test
+    void partyThatAMoveGaveALargerCompartmentStillFitsTheSizeThatItBought() {
+        load("2", "Bern", List.of(createSleeper("B", 6)));
+        NamedReceipt booking = buy(createLine("1").withOptions(new SaleOptions(WHOLE)));
+
+        assertThat(moveBooking(booking, "1", "2").seats()).hasSize(6);
+        assertThat(moveBooking(booking, "2", "1").seats()).hasSize(4);
+        moveBooking(booking, "1", "2");
+        assertThat(first.exchange(parseReference(booking), 4, Command.ALL_LINES, List.of(createLine("1")), null, null)
+                        .join()
+                        .requireValue()
+                        .addedLines()
+                        .getFirst()
+                        .seats())
+                .hasSize(4);
+    }
+
+    @Test
+    void movesAndExchangesKeepTheKindInAClassWithSeatsAndBerths() {
+        List<Coach> coaches =
+                List.of(createCoach("A", "second", 4), new Coach("B", "second", Coach.Kind.BERTHS, List.of("1")));
+        List.of("2", "3").forEach(train -> load(train, "Bern", coaches));
+        NamedReceipt seat = buy(createLine("2"));
+        NamedReceipt berth =
+                buy(new NamedLineRequest("2", DATE, null, null, List.of(new NamedSeat("B", "1")), null, null));
+
+        assertThat(moveBooking(berth, "2", "3").seats().getFirst().coach()).isEqualTo("B");
+        assertThat(moveBooking(seat, "2", "3").seats().getFirst().coach()).isEqualTo("A");
+        assertThat(first.exchange(parseReference(berth), 2, Command.ALL_LINES, List.of(createLine("2")), null, null)
+                        .join()
+                        .requireValue()
+                        .addedLines()
+                        .getFirst()
+                        .seats()
+                        .getFirst()
+                        .coach())
+                .isEqualTo("B");
+    }
+
+    /** Returns the new line, which the dry run must forecast. */
+    private NamedLine moveBooking(NamedReceipt booking, String sourceTrain, String targetTrain) {
+        List<List<NamedLine>> lines = Stream.of(true, false)
+                .map(isDryRun -> first
+                        .getDisruptions()
+                        .movePassengers(
+                                new DepartureId(sourceTrain, DATE),
+                                List.of(new DepartureId(targetTrain, DATE)),
+                                Set.of(parseReference(booking).id()),
+                                isDryRun)
+                        .join()
+                        .requireValue()
+                        .moved()
+                        .stream()
+                        .flatMap(moved -> moved.linesAfter().stream())
+                        .toList())
+                .toList();
+        assertThat(lines.getLast()).hasSize(1).isEqualTo(lines.getFirst());
+        return lines.getLast().getFirst();
     }
 
     private ReaccommodationReport swapCoaches(Coach coach) {

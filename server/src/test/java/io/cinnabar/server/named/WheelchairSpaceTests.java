@@ -7,10 +7,14 @@ import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.NamedReceipt;
 import io.cinnabar.protocol.inventory.Coach;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.inventory.DepartureDefinition;
+import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.LineSeat;
+import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.SaleOptions;
 import io.cinnabar.protocol.inventory.SeatCriteria;
+import io.cinnabar.protocol.inventory.Stop;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -62,6 +66,31 @@ class WheelchairSpaceTests extends NamedInventoryTestBase {
         assertThat(formatSeats(exchange(first, UUID.randomUUID(), booking, space, singleSeat)
                         .requireValue()))
                 .containsExactly("2:1", "2:2");
+    }
+
+    @Test
+    void ordinaryPassengerDoesNotStayOnASeatThatBecomesASpace() {
+        assertThat(formatSeats(buy(createLine("1")))).containsExactly("1:2");
+        DepartureId id = new DepartureId("1", DATE);
+        List<Stop> stops = submit(new Query.GetDeparture(id), null)
+                .join()
+                .getValue()
+                .definition()
+                .stops();
+        List<Coach> coaches = List.of(createSleeper("2"));
+
+        assertThat(first.operate(new Command.LoadDeparture(new DepartureDefinition(id, stops, coaches)), null)
+                        .join()
+                        .rejection()
+                        .cause())
+                .isEqualTo(Cause.BOOKED_SEAT_AFFECTED);
+        assertThat(first.getDisruptions()
+                        .swapCoaches(id, coaches, false)
+                        .join()
+                        .requireValue()
+                        .moved())
+                .map(moved -> moved.linesAfter().getFirst().seats().getFirst().seat())
+                .containsExactly("1");
     }
 
     /** Returns a booking with one line of the wheelchair space and one more berth. */

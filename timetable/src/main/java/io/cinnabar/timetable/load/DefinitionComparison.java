@@ -174,7 +174,7 @@ final class DefinitionComparison {
                                 newCoach == null
                                         ? "is removed"
                                         : "changes its class or kind"
-                                                + (oldCoach.hasLayout()
+                                                + (oldCoach.hasLayout() || newCoach.hasLayout()
                                                         ? ", its compartment or its wheelchair access"
                                                         : "")));
             }
