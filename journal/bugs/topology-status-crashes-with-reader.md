@@ -9,6 +9,7 @@
 
 **Fix.** A reader shows no digest while the voters have none.
 
-**Test.** `ReaderCommandTests.statusSucceedsWhileOnlyAReaderHasADigest`.
+**Test.** `ReaderCommandTests.statusIsPrintedWhileOnlyAReaderHasADigest`. A restarted voter has since come to report its checkpoint's digest, so
+the test and [the script](../repro-changes/topology-status-crashes-with-reader.diff) stop all voters to reach that state.
 
 **Cost.** None.

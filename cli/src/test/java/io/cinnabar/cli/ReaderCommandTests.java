@@ -31,6 +31,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,7 +141,7 @@ class ReaderCommandTests {
     }
 
     @Test
-    void statusSucceedsWhileOnlyAReaderHasADigest() throws IOException {
+    void statusIsPrintedWhileOnlyAReaderHasADigest() throws IOException {
         addReader(3);
         runOnCluster("checkpoint").assertExitCode(0);
         await().atMost(Duration.ofMinutes(1))
@@ -151,11 +152,10 @@ class ReaderCommandTests {
                         .digests()
                         .isEmpty());
         servers.subList(0, 3).forEach(AbstractServer::close);
-        for (int replicaId = 1; replicaId <= 3; replicaId++) {
-            servers.set(replicaId - 1, parseStart("replica-" + replicaId).startServer());
-        }
+        Files.writeString(
+                directory.resolve("client.properties"), "addresses=" + addresses.get(3), StandardOpenOption.APPEND);
 
-        assertThat(runOnCluster("status", "--wait").assertExitCode(0).out()).contains("reader-1");
+        assertThat(runOnCluster("status").assertExitCode(1).out()).contains("reader-1");
     }
 
     @Test
