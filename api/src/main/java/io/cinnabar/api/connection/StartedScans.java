@@ -10,10 +10,9 @@ import io.cinnabar.protocol.events.EventRead;
 import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.replica.request.RequestHandler;
-import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.Deque;
 
 /** The snapshot scans that one connection has started last, so that they end with it. Confined to its event loop. */
 final class StartedScans {
@@ -28,7 +27,7 @@ final class StartedScans {
         public void onRefused(Refusal refusal) {}
     };
 
-    private final SequencedSet<ByteBuffer> endingReads = new LinkedHashSet<>();
+    private final Deque<byte[]> endingReads = new ArrayDeque<>(0);
 
     /** Notes the scans that valid reads start. */
     void recordReads(byte[] envelopes) {
@@ -37,7 +36,9 @@ final class StartedScans {
             if (isSnapshotScan(envelopes, offset) && Bytes.getInt(envelopes, end - Integer.BYTES) == 0) {
                 byte[] read = Arrays.copyOfRange(envelopes, offset, end);
                 Bytes.putInt(read, read.length - Integer.BYTES, ScanPage.END_INDEX);
-                endingReads.addLast(ByteBuffer.wrap(read));
+                // A client repeats the first read while its page is pending.
+                endingReads.removeIf(earlier -> Arrays.equals(earlier, read));
+                endingReads.addLast(read);
                 if (endingReads.size() > MAX_COUNT) {
                     endingReads.removeFirst();
                 }
@@ -49,7 +50,7 @@ final class StartedScans {
     void endScans(RequestHandler handler) {
         if (!endingReads.isEmpty()) {
             ByteWriter envelopes = new ByteWriter();
-            endingReads.forEach(read -> envelopes.writeBytes(read.array()));
+            endingReads.forEach(envelopes::writeBytes);
             handler.submit(new RequestBatch(false, envelopes.finish(), endingReads.size(), IGNORING_CALLBACK));
         }
     }
