@@ -64,6 +64,7 @@ final class ClientConnection extends FramedConnection {
     private MemberList announcedMembers = MemberList.EMPTY;
     private boolean acceptsLoad;
     private boolean acceptsReaders;
+    private boolean isOutdated;
     private ReaderList announcedReaders = ReaderList.EMPTY;
     private ReplicaLoad announcedLoad = ReplicaLoad.IDLE_FOLLOWER;
     private long lastRequestNanos = acceptNanos;
@@ -112,6 +113,7 @@ final class ClientConnection extends FramedConnection {
             handleHello(ClientHello.decode(payload));
             acceptsLoad = (frameId & ClientHello.ACCEPTS_LOAD) != 0;
             acceptsReaders = (frameId & ClientHello.ACCEPTS_READERS) != 0;
+            isOutdated = OutdatedClients.isOutdated(frameId);
             announceReaders(context.handler().getReaders());
             return;
         }
@@ -288,6 +290,10 @@ final class ClientConnection extends FramedConnection {
             int frameId, boolean isCommand, byte[] envelopes, int count, int skippedCount, Session sender) {
         List<InvalidRequest> invalidRequests =
                 validator.findInvalidRequests(envelopes, isCommand, sender.role(), sender.tokenName());
+        if (isOutdated && isCommand && invalidRequests.isEmpty()) {
+            invalidRequests = OutdatedClients.findRefusedCommands(
+                    envelopes, context.handler().getClusterVersion());
+        }
         if (invalidRequests.isEmpty()) {
             Response response = beginResponse(frameId, isCommand, count, envelopes.length);
             response.skippedCount = skippedCount;

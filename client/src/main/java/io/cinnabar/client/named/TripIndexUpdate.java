@@ -37,9 +37,6 @@ final class TripIndexUpdate {
         }
     }
 
-    /** Bounds the memory of the encoded definitions, and the time for which decoding them occupies the executor. */
-    private static final int DEFINITIONS_PER_BATCH = 256;
-
     private final OperationSubmitter submitter;
     private final Executor executor;
     private final Scope scope;
@@ -52,6 +49,7 @@ final class TripIndexUpdate {
     private final Map<Long, TripRun> removed = new HashMap<>();
     private final List<TripRun> added = new ArrayList<>();
     private final List<Long> missingKeys = new ArrayList<>();
+    private final ReadBatchSize batchSize = new ReadBatchSize();
     private long byteCount;
 
     private TripIndexUpdate(
@@ -103,13 +101,9 @@ final class TripIndexUpdate {
         return listDefinitions(0L).thenCompose(unused -> {
             byteCount = old.getByteCount()
                     - removed.values().stream().mapToLong(TripRun::byteCount).sum();
-            CompletableFuture<?> batches = completedFuture(true);
-            for (int index = 0; index < missingKeys.size(); index += DEFINITIONS_PER_BATCH) {
-                List<Long> keys =
-                        missingKeys.subList(index, Math.min(index + DEFINITIONS_PER_BATCH, missingKeys.size()));
-                batches = batches.thenCompose(previous -> readDefinitions(keys));
-            }
-            return batches.thenApply(last -> old.applyChanges(revisions, removed, added));
+            CompletableFuture<Void> completion = new CompletableFuture<>();
+            readRemainingDefinitions(0, completion);
+            return completion.thenApply(last -> old.applyChanges(revisions, removed, added));
         });
     }
 
@@ -137,6 +131,28 @@ final class TripIndexUpdate {
         } else if (changedPartitions.get(TimetableRevisions.getPartition(key.segmentKey()))) {
             missingKeys.add(key.segmentKey());
         }
+    }
+
+    /** Nested futures would complete recursively, with a depth of the number of batches. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void readRemainingDefinitions(int firstIndex, CompletableFuture<Void> completion) {
+        if (firstIndex == missingKeys.size()) {
+            completion.complete(null);
+            return;
+        }
+        int endIndex = Math.min(firstIndex + batchSize.getCount(), missingKeys.size());
+        long startNanos = System.nanoTime();
+        readDefinitions(missingKeys.subList(firstIndex, endIndex))
+                .thenRunAsync(
+                        () -> {
+                            batchSize.recordDuration(System.nanoTime() - startNanos);
+                            readRemainingDefinitions(endIndex, completion);
+                        },
+                        executor)
+                .exceptionally(failure -> {
+                    completion.completeExceptionally(failure);
+                    return null;
+                });
     }
 
     /** It takes any hash, so that a departure that was replaced since the list is not missing from the index. */
