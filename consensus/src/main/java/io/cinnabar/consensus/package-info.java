@@ -144,6 +144,24 @@
  * and no peer skips because of it, until a transfer has supplied one. With an empty log it does not campaign, unless it
  * is the only replica, so the leader is a disk that has stored a membership.
  *
+ * <h2>Forks</h2>
+ *
+ * <p>A {@link io.cinnabar.protocol.wire.Lineage} identifies a committed log. {@code fork.pml} checks these rules.
+ *
+ * <ol>
+ *   <li>The transport compares the lineage in a hello before it uses anything else of that peer, and repeats the hello
+ *       ahead of the next message when a term is added. So no message needs a point of its own.
+ *   <li>A replica adopts the lineage of a peer that trusts its disk, and a stale replica that of any peer. It then
+ *       discards the uncommitted entries that contradict it. A stale replica supplies no data.
+ *   <li>A restart forgets the adopted part that the log has not reached, since a forced vote may abandon it. It stays if
+ *       it came with a membership or a new generation, or while the replica was stale. A force ends that too.
+ *   <li>A leader proposes only after its first entry is committed, and a replica stores a new term of its lineage before
+ *       it writes later entries.
+ *   <li>A replica gives its data up when a quorum of its own membership reports commits in another history, or any peer
+ *       does if its disk was empty at the start.
+ *   <li>A forked voter that trusts its disk and has a later log time counts as a refusal under rule 2 of the restarts.
+ * </ol>
+ *
  * <h2>One process for each replica id</h2>
  *
  * <ul>

@@ -7,7 +7,8 @@
  *   <li>12: Name: {@code PEER_HELLO}. Payload: Magic, version, cluster id, u8 sender, u8 receiver, u8 lane, i64
  *       process id, and for each replica the i64 generation and {@code HOST:PORT} of its latest machine, and its
  *       highest claim: i64 epoch, epoch's process id, start count, process id and predecessor's process id. Then u16
- *       cluster version and u16 last version of its release. Repeated ahead of the next message when either changes.
+ *       cluster version and u16 last version of its release. Then its lineage and u8 state, except from release 0.3.
+ *       Repeated ahead of the next message when the members, the versions or the terms of the lineage change.
  *   <li>13: Name: {@code PEER_MESSAGE}. Payload: Opaque, at most 8 MiB.
  * </ul>
  *
@@ -24,6 +25,7 @@
  *       {@code MEMBERS}.
  *   <li>A replica stores a higher cluster version before it handles the sender's next message. Disjoint version ranges
  *       get {@code unsupported version}.
+ *   <li>A hello whose lineage conflicts with the receiver's gets a hello, and then {@code WRONG_CLUSTER}.
  *   <li>A hello with a new process id closes the connections to that peer's earlier process.
  *   <li>A process whose claim is not the highest gets a hello, and then {@code REPLACED}. One without a claim gets
  *       {@code REPLACED} while the claim's holder is connected.
