@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cinnabar.protocol.wire.HistoryReport;
 import io.cinnabar.protocol.wire.Lineage;
 import io.cinnabar.protocol.wire.Lineage.Point;
+import io.cinnabar.protocol.wire.Lineage.TermStart;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What Raft itself does with another history, which the transport lets pass if the peer runs release 0.3. */
+/** The rules of Raft itself on other histories. This cluster has no transport that compares lineages. */
 final class OtherHistoryTests {
     private final TestCluster cluster = new TestCluster(3);
     private final TestReplica leader = cluster.waitUntilStable();
@@ -35,6 +36,60 @@ final class OtherHistoryTests {
         cluster.run(3000);
 
         assertThat(follower.raft.getVotingState()).isEqualTo(VotingState.STALE);
+    }
+
+    @Test
+    void majorityHasStoredTheNewTermWhenItsFirstCommandCommits() {
+        List<TestReplica> survivors = cluster.getOthers(List.of(leader));
+        for (TestReplica survivor : survivors) {
+            survivor.raft.enableLineage();
+            survivor.minSyncMillis = 20;
+        }
+        cluster.kill(leader);
+        cluster.runUntil(() -> cluster.getLeader() != null && cluster.propose(cluster.getLeader()) != Raft.REFUSED);
+        Raft successor = cluster.getLeader().raft;
+        long index = successor.getLastIndex();
+
+        cluster.runUntil(() -> successor.getCommitIndex() >= index);
+
+        assertThat(survivors)
+                .allSatisfy(survivor -> assertThat(
+                                RaftMetadata.readLineage(survivor.disk.metadata).starts())
+                        .anyMatch(start -> start.point().term() == successor.getTerm() && start.termId() != 0));
+    }
+
+    @Test
+    void membershipOfAStalePeerBindsTheReplicaToThatHistoryAcrossARestart() {
+        follower.raft.enableLineage();
+        cluster.isolate(List.of(follower));
+        long term = follower.raft.getTerm();
+        Point start = new Point(follower.raft.getLastIndex() + 10, term + 1, Point.UNKNOWN_TIME);
+        Lineage abandoned = Lineage.fromStart(new TermStart(start, term, /* termId= */ 1));
+        Lineage current = Lineage.fromStart(new TermStart(start, term, /* termId= */ 2));
+        follower.raft.getLineage().tryAcceptReport(leader.id, new HistoryReport(abandoned, HistoryReport.State.STALE));
+        assertThat(follower.raft.getLineage().get().conflictsWith(current)).isFalse();
+
+        follower.raft.observeMembership(leader.id, follower.raft.getMembership().stamp(term + 1));
+        cluster.run(100);
+        cluster.restart(follower);
+
+        assertThat(follower.raft.getLineage().get().conflictsWith(current)).isTrue();
+    }
+
+    @Test
+    void restartForgetsAHistoryOfWhichTheReplicaHasOnlyHeard() {
+        follower.raft.enableLineage();
+        cluster.isolate(List.of(follower));
+        long term = follower.raft.getTerm();
+        Point start = new Point(follower.raft.getLastIndex() + 10, term + 1, Point.UNKNOWN_TIME);
+        Lineage lost = Lineage.fromStart(new TermStart(start, term, /* termId= */ 1));
+        follower.raft.getLineage().tryAcceptReport(leader.id, new HistoryReport(lost, HistoryReport.State.TRUSTED));
+        cluster.run(100);
+        assertThat(RaftMetadata.readLineage(follower.disk.metadata).end()).isEqualTo(start);
+
+        cluster.restart(follower);
+
+        assertThat(follower.raft.getLineage().get().end().index()).isLessThan(start.index());
     }
 
     @Test
