@@ -27,7 +27,7 @@ its seal, and an `rsync` that skipped the file. It also took every `chown` for a
 - **A kill between the seal and the record** would lose the proof, so the record also names the pending generation.
 - **The last entry is not monotonic.** A truncation can lower its index and its term. The record is lowered before such a write, and terms are compared for equality.
 - **A record on a disk** could be outdated after a power loss, and then prove too much. Only a tmpfs is accepted.
-- **The record's name includes the path.** Otherwise a clone on the same machine would share it. A snapshot that is mounted elsewhere has no record.
+- **The record's name includes the path.** Otherwise a clone on the same machine would share it. A start [also reads the records of other paths](bugs/core2-deleted-sync-record-hides-rollback.md).
 - **`force-vote` may run in another container,** so it marks the metadata instead of erasing the record.
 
 ## `assume-rollback`

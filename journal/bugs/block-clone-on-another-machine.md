@@ -6,7 +6,7 @@
 
 **Cause.** A copy is recognized by inodes and birth times, which an image of the volume keeps.
 
-**Fix.** `MachineMarker` records a checksum of `/etc/machine-id` after each write of the metadata. On another machine the directory is a copy, which
+**Fix.** `EnvironmentMarker` records a checksum of `/etc/machine-id` after each write of the metadata. On another machine the directory is a copy, which
 votes only once it has caught up or every replica answers. It is a file of its own, which release 0.3 ignores. A clone of the whole machine with its
 id, a container without one, and two duplicates at once [remain undecidable](environment-cloned-replica-votes-twice.md#what-no-protocol-can-close).
 

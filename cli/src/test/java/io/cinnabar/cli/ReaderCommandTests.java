@@ -70,6 +70,16 @@ class ReaderCommandTests {
     }
 
     @Test
+    void aReaderWritesADeletedFileAgain() throws IOException {
+        addReader(3);
+        Path identity = directory.resolve("reader-1/data/identity");
+
+        Files.delete(identity);
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(identity));
+    }
+
+    @Test
     void aTokenCheckThatCannotNameReadersIsRefusedOnceThereIsOne() throws IOException {
         assertThat(sendFormerTokenCheck()).isEqualTo(FrameType.TOKEN_CHECK);
 

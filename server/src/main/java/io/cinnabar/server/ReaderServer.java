@@ -25,11 +25,9 @@ import io.cinnabar.server.runtime.ObsoleteDirectories;
 import io.cinnabar.server.runtime.ProcessOutput;
 import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.ResidentMemory;
-import io.cinnabar.server.runtime.SpaceReclaimer;
 import io.cinnabar.server.runtime.StatePrefaulter;
 import io.cinnabar.server.security.RetirementMarker;
 import io.cinnabar.server.security.TlsMarker;
-import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.transport.NettyReaderTransport;
 import io.cinnabar.transport.security.ServerSecurity;
@@ -37,6 +35,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.RuntimeMXBean;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -50,6 +49,7 @@ import org.slf4j.LoggerFactory;
 /** A reader with real threads, files and sockets. */
 public final class ReaderServer extends AbstractServer {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReaderServer.class);
+    private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(20);
 
     private final CompletableFuture<Integer> removal = new CompletableFuture<>();
     private final ServerConfiguration configuration;
@@ -76,15 +76,17 @@ public final class ReaderServer extends AbstractServer {
                     new ReplicaThreads(configuration.settings().engine().workerCount(), this::onTaskFailure);
             closeActions.add(threads::close);
             threads.getBackground().execute(Transport::preload);
-            FileSystem fileSystem = new DiskFileSystem(configuration.dataDirectory(), new SpaceReclaimer()::tryReclaim);
-            ReaderMetadata.eraseAbandonedData(fileSystem);
-            ReplicaStorage storage = FullDiskRetry.callUntilSpace(() -> ReplicaStorage.open(
-                    fileSystem,
+            StorageOpener opener = new StorageOpener(
+                    configuration,
                     ReaderMetadata.createIdentity(clusterId, readerId),
-                    configuration.settings(),
+                    /* runtimeDirectory= */ null,
                     stateMachines,
-                    threads.getBackground()));
-            Runnable closeStorage = storage::close;
+                    threads.getBackground());
+            FileSystem fileSystem = opener.getFileSystem();
+            ReaderMetadata.eraseAbandonedData(fileSystem);
+            opener.startOpening();
+            ReplicaStorage storage = opener.waitForStorage(ReaderServer::waitForTemporaryErrors);
+            Runnable closeStorage = opener::close;
             closeActions.add(closeStorage);
 
             security = ServerSecurity.load(configuration.securityDirectory(), configuration.cluster(), readerId, 0);
@@ -152,6 +154,17 @@ public final class ReaderServer extends AbstractServer {
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
+        }
+    }
+
+    /** No quorum relies on a reader's files, so it gives up an unreadable one without a sign from the voters. */
+    private static boolean waitForTemporaryErrors() {
+        try {
+            Thread.sleep(READ_RETRY_DELAY);
+            return true;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
         }
     }
 

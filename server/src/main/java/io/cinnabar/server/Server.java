@@ -31,14 +31,9 @@ import io.cinnabar.server.runtime.ReplicaThreads;
 import io.cinnabar.server.runtime.ResidentMemory;
 import io.cinnabar.server.runtime.SpaceReclaimer;
 import io.cinnabar.server.runtime.StatePrefaulter;
-import io.cinnabar.server.runtime.UnreadableFileRepair;
 import io.cinnabar.server.security.RetirementMarker;
 import io.cinnabar.server.security.TlsMarker;
-import io.cinnabar.storage.checkpoint.CheckpointStore;
-import io.cinnabar.storage.file.DiskFileSystem;
 import io.cinnabar.storage.file.FileSystem;
-import io.cinnabar.storage.file.GuardedFileSystem;
-import io.cinnabar.storage.file.UnreadableFileException;
 import io.cinnabar.storage.metadata.DataDirectory;
 import io.cinnabar.transport.MemberTable;
 import io.cinnabar.transport.NettyPeerTransport;
@@ -93,21 +88,20 @@ public final class Server extends AbstractServer {
             closeActions.add(threads::close);
             Executor background = threads.getBackground();
             background.execute(Transport::preload);
-            SpaceReclaimer reclaimer = new SpaceReclaimer();
-            FileSystem fileSystem = new GuardedFileSystem(
-                    new DiskFileSystem(configuration.dataDirectory(), reclaimer::tryReclaim),
+            StorageOpener opener = new StorageOpener(
+                    configuration,
+                    configuration.getIdentity(),
                     configuration.rollback().runtimeDirectory(),
-                    CheckpointStore::isDataFile);
-            // The disk and the network stack each take about a tenth of a second to start, so they start together.
-            Supplier<ReplicaStorage> opener = () -> FullDiskRetry.callUntilSpace(() -> ReplicaStorage.open(
-                    fileSystem, configuration.getIdentity(), configuration.settings(), stateMachines, background));
-            CompletableFuture<ReplicaStorage> openingStorage = CompletableFuture.supplyAsync(opener, background);
+                    stateMachines,
+                    background);
+            opener.startOpening();
+            FileSystem fileSystem = opener.getFileSystem();
 
             CompletableFuture<Long> incarnation =
                     CompletableFuture.supplyAsync(() -> new SecureRandom().nextLong(), background);
             CompletableFuture<MemoryLimit> memoryLimit = CompletableFuture.supplyAsync(
                     () -> MachineMemory.computeLimit(configuration, startMode.hasStandby()), background);
-            Runnable closeStorage = () -> openingStorage.thenAccept(ReplicaStorage::close);
+            Runnable closeStorage = opener::close;
             closeActions.add(closeStorage);
             security = ServerSecurity.load(
                     configuration.securityDirectory(), configuration.cluster(), replicaId, configuration.generation());
@@ -120,17 +114,8 @@ public final class Server extends AbstractServer {
             stopPeerTransport = transport::close;
             closeActions.addFirst(stopPeerTransport);
             RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
-            ReplicaStorage storage;
-            try {
-                storage = waitForStorage(openingStorage);
-            } catch (UnreadableFileException e) {
-                if (configuration.cluster().formattedCount() == 1) {
-                    throw e;
-                }
-                storage =
-                        UnreadableFileRepair.reopenStorage(fileSystem, opener, e, () -> waitForPeerCommits(background));
-                openingStorage.obtrudeValue(storage);
-            }
+            ReplicaStorage storage = opener.waitForStorage(
+                    configuration.cluster().formattedCount() == 1 ? null : () -> waitForPeerCommits(background));
             if (configuration.rollback().assumesRollback()) {
                 storage = storage.assumeRollback(configuration.getIdentity());
             }
@@ -191,6 +176,7 @@ public final class Server extends AbstractServer {
             closeActions.addLast(feed::close);
             closeActions.addLast(replica::close);
             threads.startTimer(replica::tick, replica::isIdle);
+            SpaceReclaimer reclaimer = opener.getReclaimer();
             reclaimer.pauseWhile(replica::isYieldingToPeer);
             closeActions.add(() -> reclaimer.pauseWhile(() -> false));
             StatePrefaulter prefaulter = new StatePrefaulter(replica::prefaultState);
@@ -277,14 +263,6 @@ public final class Server extends AbstractServer {
             return witness.waitForCommits();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    private static ReplicaStorage waitForStorage(CompletableFuture<ReplicaStorage> openingStorage) {
-        try {
-            return openingStorage.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
     }
 

@@ -7,7 +7,6 @@ import io.cinnabar.storage.file.FileSystem.DirectoryLock;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout.PathElement;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -25,8 +24,6 @@ public final class DirectoryFlock implements DirectoryLock {
     private static final int LOCK_UN = 8;
     private static final int EINTR = 4;
     private static final int EWOULDBLOCK = 11;
-    private static final long ERRNO_OFFSET =
-            Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno"));
     private static final MethodHandle OPEN =
             NativeCalls.linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     private static final MethodHandle FLOCK =
@@ -63,7 +60,7 @@ public final class DirectoryFlock implements DirectoryLock {
             MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
             descriptor = (int) OPEN.invokeExact(state, NativeCalls.encodePath(arena, directory), O_RDONLY_CLOEXEC);
             boolean isLocked = descriptor >= 0 && (int) FLOCK.invokeExact(state, descriptor, operation) == 0;
-            errno = isLocked ? 0 : state.get(JAVA_INT, ERRNO_OFFSET);
+            errno = isLocked ? 0 : NativeCalls.getErrno(state);
         } catch (Throwable e) {
             throw new StorageException("lock of directory=%s failed: %s".formatted(directory, e), e);
         }
@@ -87,8 +84,7 @@ public final class DirectoryFlock implements DirectoryLock {
             MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
             // A child process shares the descriptor until its exec, so closing alone might not unlock.
             int _ = (int) FLOCK.invokeExact(state, descriptor, LOCK_UN);
-            int _ = (int) NativeCalls.linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT))
-                    .invokeExact(state, descriptor);
+            NativeCalls.closeDescriptor(descriptor);
         } catch (Throwable e) {
             throw new StorageException("unlock of descriptor=%d failed: %s".formatted(descriptor, e), e);
         }

@@ -242,7 +242,7 @@ final class DiskFileHandle implements FileHandle {
         }
     }
 
-    private static boolean isAligned(long position, int length) {
+    static boolean isAligned(long position, int length) {
         return position % BLOCK_BYTES == 0 && length % BLOCK_BYTES == 0;
     }
 

@@ -45,6 +45,14 @@ final class DiskSpace {
         return message.endsWith(describeError(ENOSPC)) || message.endsWith(describeError(EDQUOT));
     }
 
+    static boolean isExhausted(StorageException failure) {
+        return failure.getCause() instanceof IOException cause && isExhausted(cause);
+    }
+
+    static boolean isExhausted(int errno) {
+        return errno == ENOSPC || errno == EDQUOT;
+    }
+
     /** Returns {@code Long.MAX_VALUE} if the file system reports no limit. */
     private static long countFreeInodes(Path directory) {
         try (Arena arena = Arena.ofConfined()) {

@@ -29,7 +29,8 @@ public interface FileHandle extends AutoCloseable {
     /** Shortens the file to at most {@code size} bytes. */
     void truncate(long size);
 
-    /** Makes the content and size durable. After a failure the unsynced writes may be lost, so never retry it. */
+    /** Makes the content and size durable. After a failure the unsynced writes may be lost, so never retry it. A running
+     * replica's file waits instead if the disk is full. */
     void sync();
 
     @Override

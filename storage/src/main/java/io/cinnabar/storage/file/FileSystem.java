@@ -1,7 +1,5 @@
 package io.cinnabar.storage.file;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -91,8 +89,8 @@ public interface FileSystem {
      * Returns memory outside this directory, initially zero. For a running replica it outlasts the process, and lasts at
      * most until the next boot.
      */
-    default MemorySegment mapRuntimeMemory(String name, int byteCount) {
-        return Arena.ofAuto().allocate(byteCount, Long.BYTES);
+    default RuntimeMemory mapRuntimeMemory(String name, int wordCount) {
+        return new RuntimeMemory(wordCount);
     }
 
     /** Identifies the machine of a running replica, if it has an identity. */

@@ -20,7 +20,14 @@ final class GuardedFile {
     private volatile DiskFileHandle inode;
     private volatile @Nullable Object fileKey;
 
-    GuardedFile(DiskFileHandle inode, @Nullable Object fileKey) {
+    /** Does the I/O on {@link #inode}. */
+    private volatile FileHandle retryingFile;
+
+    private final DiskQuota quota;
+
+    GuardedFile(DiskFileHandle inode, @Nullable Object fileKey, DiskQuota quota) {
+        this.quota = quota;
+        retryingFile = new RetryingFile(inode, quota);
         this.inode = inode;
         this.fileKey = fileKey;
     }
@@ -48,6 +55,7 @@ final class GuardedFile {
     DiskFileHandle replaceInode(DiskFileHandle copy, @Nullable Object copyKey) {
         DiskFileHandle former = inode;
         inode = copy;
+        retryingFile = new RetryingFile(copy, quota);
         fileKey = copyKey;
         return former;
     }
@@ -128,7 +136,7 @@ final class GuardedFile {
                 if (isClosed.get()) {
                     throw new StorageException("file=%s is closed".formatted(path));
                 }
-                return operation.applyAsLong(inode);
+                return operation.applyAsLong(retryingFile);
             } finally {
                 lock.readLock().unlock();
             }

@@ -1,8 +1,8 @@
 package io.cinnabar.storage.file;
 
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The directory of a running replica, guarded against other programs that change what its names lead to. While it is
  * locked, every file in use stays open, so that one that is deleted or replaced can be rewritten from its descriptor. If
- * the path of the directory itself leads elsewhere, every operation on a name fails.
+ * the path of the directory itself leads elsewhere, every operation on a name fails. On a full disk, only creations,
+ * writes, renames and links fail; the other operations wait for space.
  */
 public final class GuardedFileSystem implements FileSystem {
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedFileSystem.class);
@@ -26,7 +27,9 @@ public final class GuardedFileSystem implements FileSystem {
     private static final int MAX_ATTEMPT_COUNT = 100;
 
     private final DiskFileSystem disk;
-    private final RuntimeDirectory runtimeDirectory;
+    private final DiskQuota quota;
+    private final @Nullable RuntimeDirectory runtimeDirectory;
+    private final Map<String, RuntimeMemory> runtimeMemoryByName = new ConcurrentHashMap<>();
     private final Predicate<String> isOpenedLazily;
 
     /** Changed only under the monitor of this, which orders a change of name with a restore. */
@@ -40,9 +43,15 @@ public final class GuardedFileSystem implements FileSystem {
 
     private final AtomicInteger restoredCount = new AtomicInteger();
 
-    /** @param isOpenedLazily selects the files that are needed although they may not be opened for a long time */
-    public GuardedFileSystem(DiskFileSystem disk, RuntimeDirectory runtimeDirectory, Predicate<String> isOpenedLazily) {
+    /**
+     * @param runtimeDirectory is null if runtime memory need not outlast the process
+     * @param isOpenedLazily selects the files that are needed although they may not be opened for a long time
+     */
+    public GuardedFileSystem(
+            DiskFileSystem disk, @Nullable RuntimeDirectory runtimeDirectory, Predicate<String> isOpenedLazily) {
         this.disk = disk;
+        quota = new DiskQuota(
+                new DirectoryUsage(disk), new UnnamedFileReserve(Path.of(disk.getDirectoryPath())), System::nanoTime);
         this.runtimeDirectory = runtimeDirectory;
         this.isOpenedLazily = isOpenedLazily;
     }
@@ -54,8 +63,9 @@ public final class GuardedFileSystem implements FileSystem {
         directoryKey = key;
         try {
             requireSameDirectory();
-            disk.delete(COPY_NAME);
-            disk.delete(DiskFileSystem.UNUSED_NAME);
+            quota.setActive(true);
+            deleteFile(COPY_NAME);
+            deleteFile(DiskFileSystem.UNUSED_NAME);
             disk.listFiles().stream().filter(isOpenedLazily).forEach(this::tryGuardFile);
         } catch (StorageException e) {
             releaseFiles(lock);
@@ -66,6 +76,7 @@ public final class GuardedFileSystem implements FileSystem {
 
     @Override
     public int restoreLostFiles(Predicate<String> nameFilter) {
+        runtimeMemoryByName.values().forEach(RuntimeMemory::restoreIfLost);
         StorageException failure = null;
         for (Map.Entry<String, GuardedFile> entry : files.entrySet()) {
             try {
@@ -84,8 +95,8 @@ public final class GuardedFileSystem implements FileSystem {
 
     @Override
     public FileHandle create(String name) {
-        releaseName(name);
-        DiskFileHandle inode = disk.createHandle(name);
+        delete(name);
+        DiskFileHandle inode = quota.callWithReserve(() -> disk.createHandle(name));
         synchronized (this) {
             return addFile(name, inode).openHandle();
         }
@@ -104,7 +115,7 @@ public final class GuardedFileSystem implements FileSystem {
     /** Returns the file that had {@code targetName}. */
     private synchronized Optional<GuardedFile> renameFile(String sourceName, String targetName) {
         requireSameDirectory();
-        disk.rename(sourceName, targetName);
+        quota.runWithReserve(() -> disk.rename(sourceName, targetName));
         GuardedFile replaced = files.remove(targetName);
         GuardedFile renamed = files.remove(sourceName);
         if (renamed != null) {
@@ -117,7 +128,7 @@ public final class GuardedFileSystem implements FileSystem {
     @Override
     public synchronized void link(String sourceName, String targetName) {
         requireSameDirectory();
-        disk.link(sourceName, targetName);
+        quota.runWithReserve(() -> disk.link(sourceName, targetName));
         guardFile(targetName);
     }
 
@@ -143,17 +154,21 @@ public final class GuardedFileSystem implements FileSystem {
     @Override
     public void delete(String name) {
         releaseName(name);
-        disk.delete(name);
+        deleteFile(name);
+    }
+
+    private void deleteFile(String name) {
+        quota.runUntilSpace(() -> disk.delete(name));
     }
 
     @Override
     public void deleteUnused(String name) {
         releaseName(name);
         try {
-            if (hasOtherGuardedName(name)) {
-                disk.delete(name);
+            if (quota.isLimited() || hasOtherGuardedName(name)) {
+                deleteFile(name);
             } else {
-                disk.deleteUnused(name);
+                quota.runUntilSpace(() -> disk.deleteUnused(name));
             }
         } catch (StorageException e) {
             if (!isFileAbsent(e)) {
@@ -175,7 +190,7 @@ public final class GuardedFileSystem implements FileSystem {
     @Override
     public void syncDirectory() {
         requireSameDirectory();
-        disk.syncDirectory();
+        quota.runUntilSpace(disk::syncDirectory);
     }
 
     @Override
@@ -196,7 +211,7 @@ public final class GuardedFileSystem implements FileSystem {
 
     @Override
     public long getFreeBytes() {
-        return disk.getFreeBytes();
+        return quota.getFreeBytes();
     }
 
     @Override
@@ -206,8 +221,13 @@ public final class GuardedFileSystem implements FileSystem {
     }
 
     @Override
-    public MemorySegment mapRuntimeMemory(String name, int byteCount) {
-        return runtimeDirectory.mapFile(getDirectoryPath(), name, byteCount);
+    public RuntimeMemory mapRuntimeMemory(String name, int wordCount) {
+        if (runtimeDirectory == null) {
+            return new RuntimeMemory(wordCount);
+        }
+        RuntimeMemory memory = runtimeDirectory.mapFile(getDirectoryPath(), name, wordCount);
+        runtimeMemoryByName.put(name, memory);
+        return memory;
     }
 
     /** Outlasts a concurrent deletion, since a failure would stop the replica and close every deleted file. */
@@ -259,7 +279,7 @@ public final class GuardedFileSystem implements FileSystem {
 
     private synchronized GuardedFile addFile(String name, DiskFileHandle inode) {
         try {
-            GuardedFile file = new GuardedFile(inode, disk.findFileKey(name));
+            GuardedFile file = new GuardedFile(inode, disk.findFileKey(name), quota);
             requireSameDirectory();
             files.put(name, file);
             return file;
@@ -283,6 +303,8 @@ public final class GuardedFileSystem implements FileSystem {
     private synchronized void releaseFiles(DirectoryLock lock) {
         try (lock) {
             directoryKey = null;
+            quota.setActive(false);
+            runtimeMemoryByName.clear();
             files.values().forEach(GuardedFile::release);
             files.clear();
         }
@@ -321,7 +343,7 @@ public final class GuardedFileSystem implements FileSystem {
                 unusedInode = file.replaceInode(unusedInode, copyKey);
                 restoredCount.incrementAndGet();
             }
-            disk.syncDirectory();
+            syncDirectory();
             LOGGER.error("another program deleted or replaced file={}, so it was written again", getPath(name));
         } catch (StorageException e) {
             throw new StorageException(
@@ -337,8 +359,8 @@ public final class GuardedFileSystem implements FileSystem {
     private void copyContent(FileHandle source, FileHandle target) {
         long size = source.getSize();
         // The copy must leave space for the log and the metadata.
-        if (disk.getFreeBytes() < 2 * size) {
-            throw new StorageException("freeBytes=%d is below twice its size=%d".formatted(disk.getFreeBytes(), size));
+        if (getFreeBytes() < 2 * size) {
+            throw new StorageException("freeBytes=%d is below twice its size=%d".formatted(getFreeBytes(), size));
         }
         ByteBuffer buffer = ByteBuffer.allocate(BACKGROUND_WRITE_BYTES);
         for (long position = 0; position < size; position += buffer.capacity()) {

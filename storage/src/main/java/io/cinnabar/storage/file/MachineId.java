@@ -17,11 +17,15 @@ final class MachineId {
     static Optional<String> readChecksum() {
         try {
             String id = Files.readString(FILE).strip();
-            CRC32C checksum = new CRC32C();
-            checksum.update(id.getBytes(StandardCharsets.UTF_8));
-            return id.length() == 32 ? Optional.of(Long.toHexString(checksum.getValue())) : Optional.empty();
+            return id.length() == 32 ? Optional.of(formatChecksum(id)) : Optional.empty();
         } catch (IOException _) {
             return Optional.empty();
         }
+    }
+
+    static String formatChecksum(String id) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(id.getBytes(StandardCharsets.UTF_8));
+        return Long.toHexString(checksum.getValue());
     }
 }

@@ -1,6 +1,5 @@
 package io.cinnabar.storage.file;
 
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,7 +43,7 @@ public final class MemoryFileSystem implements FileSystem {
     private final SortedMap<String, MemoryFile> files = new TreeMap<>();
     private final SortedMap<String, MemoryFile> durableFiles = new TreeMap<>();
     private final List<Link> unsyncedLinks = new ArrayList<>();
-    private final Map<String, MemorySegment> runtimeMemory = new TreeMap<>();
+    private final Map<String, RuntimeMemory> runtimeMemory = new TreeMap<>();
 
     private long createdFileCount;
     private long operationCount;
@@ -186,9 +185,8 @@ public final class MemoryFileSystem implements FileSystem {
     }
 
     @Override
-    public synchronized MemorySegment mapRuntimeMemory(String name, int byteCount) {
-        return runtimeMemory.computeIfAbsent(
-                name, _ -> MemorySegment.ofArray(new long[Math.ceilDiv(byteCount, Long.BYTES)]));
+    public synchronized RuntimeMemory mapRuntimeMemory(String name, int wordCount) {
+        return runtimeMemory.computeIfAbsent(name, _ -> new RuntimeMemory(wordCount));
     }
 
     /** Reboots with the durable content of {@code image}. */

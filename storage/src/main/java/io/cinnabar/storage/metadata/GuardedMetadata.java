@@ -1,6 +1,7 @@
 package io.cinnabar.storage.metadata;
 
 import io.cinnabar.storage.file.FileSystem;
+import io.cinnabar.storage.file.RuntimeDirectory;
 import io.cinnabar.storage.log.OpenedLog;
 import io.cinnabar.storage.metadata.MetadataFile.Condition;
 import io.cinnabar.storage.metadata.MetadataFile.Generation;
@@ -13,7 +14,15 @@ final class GuardedMetadata {
     private final MetadataFile file;
     private final SyncRecord syncRecord;
     private final Generation opened;
-    private final MachineMarker machine;
+
+    /** On another machine the directory may be a block-level image of one that still runs, which inodes do not show. */
+    private final EnvironmentMarker machine;
+
+    /** Tells a deleted sync record from one that ended with a reboot. */
+    private final EnvironmentMarker runtimeDirectory;
+
+    private final @Nullable String recordCopyCause;
+    private boolean areSiblingsDeleted;
     private boolean isLogProvenComplete;
     private @Nullable String rollback;
     private boolean hasRestoredFiles;
@@ -23,7 +32,12 @@ final class GuardedMetadata {
         file = new MetadataFile(fileSystem);
         opened = file.read();
         syncRecord = new SyncRecord(fileSystem, identity);
-        machine = new MachineMarker(fileSystem);
+        machine = new EnvironmentMarker(fileSystem, "machine-", fileSystem.getMachineId());
+        runtimeDirectory = new EnvironmentMarker(
+                fileSystem,
+                RuntimeDirectory.MARKER_PREFIX,
+                syncRecord.getMemory().getDirectoryId());
+        recordCopyCause = opened.metadata().runState() == RunState.FORCED ? null : examineSyncRecords();
         hasRestoredFiles = opened.condition() == Condition.COPY;
         isLogProvenComplete = isFinal() && opened.metadata().syncedEntry().index() == 0;
         if (opened.condition() != Condition.DAMAGED
@@ -33,6 +47,21 @@ final class GuardedMetadata {
             rollback = "file=%s was rolled back: this machine has synced generation=%d"
                     .formatted(getPath(), syncRecord.getDurableGeneration());
         }
+    }
+
+    /** Adopts the record of a directory that has moved, and describes why the records do not vouch for this one, if so. */
+    private @Nullable String examineSyncRecords() {
+        for (SyncRecord sibling : syncRecord.readSiblings()) {
+            if (!sibling.isCurrent(opened.getNumber())) {
+                return "directory=%s has generation=%d, but this replica has synced generation=%d at another path of this machine"
+                        .formatted(fileSystem.getDirectoryPath(), opened.getNumber(), sibling.getDurableGeneration());
+            }
+            syncRecord.adoptSibling(sibling, opened.getNumber());
+        }
+        return syncRecord.getDurableGeneration() == 0 && runtimeDirectory.hadSameId()
+                ? "the sync record of directory=%s was deleted from the runtime directory, without a reboot"
+                        .formatted(fileSystem.getDirectoryPath())
+                : null;
     }
 
     Generation getOpened() {
@@ -78,7 +107,10 @@ final class GuardedMetadata {
         if (opened.condition() == Condition.COPY) {
             return "directory=%s was copied or restored".formatted(fileSystem.getDirectoryPath());
         }
-        if (machine.isFromOtherMachine()) {
+        if (recordCopyCause != null) {
+            return recordCopyCause;
+        }
+        if (machine.hadOtherId()) {
             return "directory=%s last ran on another machine, by /etc/machine-id"
                     .formatted(fileSystem.getDirectoryPath());
         }
@@ -95,7 +127,13 @@ final class GuardedMetadata {
             fileSystem.syncDirectory();
             hasRestoredFiles = false;
         }
-        machine.recordMachine();
+        if (!areSiblingsDeleted) {
+            // The other directories now find this one's record, and lack their own.
+            syncRecord.getMemory().deleteSiblings();
+            areSiblingsDeleted = true;
+        }
+        machine.recordId();
+        runtimeDirectory.recordId();
     }
 
     SyncRecord getSyncRecord() {

@@ -1,10 +1,8 @@
 package io.cinnabar.storage.metadata;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import io.cinnabar.storage.file.FileSystem;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.VarHandle;
+import io.cinnabar.storage.file.RuntimeMemory;
+import java.util.List;
 
 /**
  * What a replica has last synced, in memory that outlasts its process and that no restore of its disk affects. It is
@@ -21,53 +19,70 @@ final class SyncRecord {
     private static final int FIRST_SLOT_INDEX = 3;
     private static final int WORD_COUNT = FIRST_SLOT_INDEX + 4;
 
-    private final MemorySegment words;
+    private final RuntimeMemory memory;
 
     SyncRecord(FileSystem fileSystem, DirectoryIdentity identity) {
-        words = fileSystem.mapRuntimeMemory(
-                "synced-" + identity.clusterId() + "-" + identity.replicaId(), WORD_COUNT * Long.BYTES);
+        this(fileSystem.mapRuntimeMemory("synced-" + identity.clusterId() + "-" + identity.replicaId(), WORD_COUNT));
+    }
+
+    private SyncRecord(RuntimeMemory memory) {
+        this.memory = memory;
+    }
+
+    RuntimeMemory getMemory() {
+        return memory;
+    }
+
+    /** Returns the records of the other paths at which this replica has written metadata on this machine. */
+    List<SyncRecord> readSiblings() {
+        return memory.readSiblings().stream()
+                .map(SyncRecord::new)
+                .filter(sibling -> sibling.getDurableGeneration() > 0)
+                .toList();
+    }
+
+    /** Takes over what {@code sibling} knows of {@code generation}, unless this record knows of a later state. */
+    void adoptSibling(SyncRecord sibling, long generation) {
+        boolean isLater = isCurrent(generation)
+                ? getEntry().index() >= sibling.getEntry().index()
+                : getDurableGeneration() > generation;
+        if (!isLater) {
+            setEntry(sibling.getEntry());
+            setDurableGeneration(generation);
+        }
     }
 
     long getDurableGeneration() {
-        return getWord(DURABLE_GENERATION_INDEX);
+        return memory.getWord(DURABLE_GENERATION_INDEX);
     }
 
     void setDurableGeneration(long generation) {
-        setWord(DURABLE_GENERATION_INDEX, generation);
+        memory.setWord(DURABLE_GENERATION_INDEX, generation);
     }
 
     void setPendingGeneration(long generation) {
-        setWord(PENDING_GENERATION_INDEX, generation);
+        memory.setWord(PENDING_GENERATION_INDEX, generation);
     }
 
     /** Is false if the directory has since run without this record, as on another machine. */
     boolean isCurrent(long generation) {
         return generation > 0
-                && (generation == getDurableGeneration() || generation == getWord(PENDING_GENERATION_INDEX));
+                && (generation == getDurableGeneration() || generation == memory.getWord(PENDING_GENERATION_INDEX));
     }
 
     EntryId getEntry() {
-        int slotIndex = getSlotIndex(getWord(SEQUENCE_INDEX));
-        return new EntryId(getWord(slotIndex), getWord(slotIndex + 1));
+        int slotIndex = getSlotIndex(memory.getWord(SEQUENCE_INDEX));
+        return new EntryId(memory.getWord(slotIndex), memory.getWord(slotIndex + 1));
     }
 
     void setEntry(EntryId entry) {
-        long sequence = getWord(SEQUENCE_INDEX) + 1;
-        setWord(getSlotIndex(sequence), entry.index());
-        setWord(getSlotIndex(sequence) + 1, entry.term());
-        setWord(SEQUENCE_INDEX, sequence);
+        long sequence = memory.getWord(SEQUENCE_INDEX) + 1;
+        memory.setWord(getSlotIndex(sequence), entry.index());
+        memory.setWord(getSlotIndex(sequence) + 1, entry.term());
+        memory.setWord(SEQUENCE_INDEX, sequence);
     }
 
     private static int getSlotIndex(long sequence) {
         return FIRST_SLOT_INDEX + 2 * (int) (sequence & 1);
-    }
-
-    private long getWord(int index) {
-        return words.getAtIndex(JAVA_LONG, index);
-    }
-
-    private void setWord(int index, long value) {
-        words.setAtIndex(JAVA_LONG, index, value);
-        VarHandle.storeStoreFence();
     }
 }

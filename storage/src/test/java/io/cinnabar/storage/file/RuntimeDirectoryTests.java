@@ -1,6 +1,5 @@
 package io.cinnabar.storage.file;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,8 +15,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 
 @EnabledOnOs(OS.LINUX)
-class RuntimeDirectoryTests {
-    static final class TmpfsFactory implements TempDirFactory {
+public class RuntimeDirectoryTests {
+    public static final class TmpfsFactory implements TempDirFactory {
         @Override
         public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context) throws IOException {
             return Files.createTempDirectory(RuntimeDirectory.DEFAULT.path(), "junit");
@@ -56,8 +55,8 @@ class RuntimeDirectoryTests {
     }
 
     private static long incrementCounter(Path runtimePath, Path dataPath) {
-        var memory = new RuntimeDirectory(runtimePath).mapFile(dataPath.toString(), "counter", Long.BYTES);
-        memory.set(JAVA_LONG, 0, memory.get(JAVA_LONG, 0) + 1);
-        return memory.get(JAVA_LONG, 0);
+        var memory = new RuntimeDirectory(runtimePath).mapFile(dataPath.toString(), "counter", 1);
+        memory.setWord(0, memory.getWord(0) + 1);
+        return memory.getWord(0);
     }
 }
