@@ -59,9 +59,11 @@ final class LogFollower {
     /** As of the last change of the source. */
     private ReplicaSet replicaIds;
 
-    // Since the last progress: the replicas whose logs start after the archive's end, or contradict it.
+    // Since the last progress: the replicas whose logs start after the archive's end, or contradict it, or that refuse
+    // the client.
     private final Set<Integer> discardingIds = new HashSet<>();
     private final Set<Integer> contradictingIds = new HashSet<>();
+    private final Set<Integer> refusingIds = new HashSet<>();
     private final GapTimer gapTimer = new GapTimer();
 
     private int replicaId;
@@ -87,6 +89,7 @@ final class LogFollower {
         if (!entries.isEmpty()) {
             discardingIds.clear();
             contradictingIds.clear();
+            refusingIds.clear();
             gapTimer.reset();
             switchNanos = nowNanos;
         } else if (page == null || nowNanos - switchNanos > MAX_IDLE_NANOS || discardingIds.contains(replicaId)) {
@@ -147,8 +150,11 @@ final class LogFollower {
                     .get(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
             return Page.decode(fromIndex, result);
         } catch (ExecutionException e) {
-            if (!CinnabarException.isTransient(e.getCause())) {
-                throw new CompletionException(e.getCause());
+            if (!CinnabarException.isTransient(e.getCause()) && refusingIds.add(replicaId)) {
+                if (replicaIds.hasMajority(refusingIds::contains)) {
+                    throw new CompletionException(e.getCause());
+                }
+                LOGGER.warn("replicaId={} refuses the archiver: {}", replicaId, e.getMessage());
             }
             return null;
         } catch (TimeoutException e) {

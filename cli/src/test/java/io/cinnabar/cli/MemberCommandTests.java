@@ -10,11 +10,14 @@ import io.cinnabar.cluster.ReplicaAddress;
 import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.wire.ReaderIds;
+import io.cinnabar.protocol.wire.Role;
 import io.cinnabar.server.AbstractServer;
 import io.cinnabar.server.config.ClusterFormatter;
+import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.transport.RemovedReplicaException;
 import io.cinnabar.verification.faults.workload.Polling;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -143,6 +146,23 @@ class MemberCommandTests {
         ArchiveTests.runArchiver(
                 ClientSettings.load(directory.resolve("client.properties")), directory.resolve("archive"), () -> {});
         runMember("remove", "reader-1").assertExitCode(0);
+    }
+
+    @Test
+    void archiverSkipsAReplicaThatLacksItsToken() throws Exception {
+        serversById.remove(1).close();
+        Path tokensFile = directory.resolve("replica-1/security/tokens");
+        byte[] formerTokens = Files.readAllBytes(tokensFile);
+        Path clientFile = CredentialIssuer.open(directory).issueToken("archiver", Role.ADMIN);
+        Files.write(tokensFile, formerTokens);
+        for (int replicaId = 2; replicaId <= 3; replicaId++) {
+            serversById.remove(replicaId).close();
+            startReplicas(replicaId);
+        }
+        SoldSeats.sell(client, 5, 6);
+        startReplicas(1);
+
+        ArchiveTests.runArchiver(ClientSettings.load(clientFile), directory.resolve("archive"), () -> {});
     }
 
     @Test

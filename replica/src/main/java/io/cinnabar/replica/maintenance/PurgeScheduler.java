@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Periodically has every log and checkpoint file replaced, which bounds how long erased details stay on the disk. The
  * name of an empty file holds a log time before which no erased details remain: that at which the last complete purge
- * began, or that of an older entry that has arrived since. So a restart repeats an interrupted purge. Confined to the core thread.
+ * was due, or that of an older entry that has arrived since. So a restart repeats an interrupted purge. Confined to the core thread.
  */
 final class PurgeScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(PurgeScheduler.class);
@@ -127,15 +127,18 @@ final class PurgeScheduler {
             long purgeTime = running.getLogTime();
             purge = null;
             observer.onFilesPurged();
-            updateCompletedPurgeTime(() -> completePurge(purgeTime));
+            // A late purge must not move this replica's turn, or an outage would align the turns of all for good.
+            long turnTime = completedPurgeTime == 0 ? computeOffsetMillis() : completedPurgeTime;
+            long markerTime = Math.max(0, purgeTime - Math.floorMod(purgeTime - turnTime, intervalMillis));
+            updateCompletedPurgeTime(() -> completePurge(purgeTime, markerTime));
         }
     }
 
-    private long completePurge(long purgeTime) {
+    private long completePurge(long purgeTime, long markerTime) {
         environment.fileSystem().closeUnusedFiles();
-        storeMarker(purgeTime);
+        storeMarker(markerTime);
         LOGGER.info("purged the details that were erased before logTime={}", purgeTime);
-        return purgeTime;
+        return markerTime;
     }
 
     private void updateCompletedPurgeTime(LongSupplier blockingTask) {
@@ -159,11 +162,14 @@ final class PurgeScheduler {
         if (storedTime.isPresent()) {
             return storedTime.getAsLong() <= maxTime ? storedTime.getAsLong() : storeMarker(maxTime);
         }
-        // Replicas start at different points of the interval, so that the others keep their logs while one purges.
-        long offsetMillis = intervalMillis
+        return storeMarker(hasEarlierEntries ? 0 : Math.max(0, Math.min(logTime - computeOffsetMillis(), maxTime)));
+    }
+
+    /** Replicas start at different points of the interval, so that the others keep their logs while one purges. */
+    private long computeOffsetMillis() {
+        return intervalMillis
                 / environment.membership().getMembers().size()
                 * environment.membership().getOwnRank();
-        return storeMarker(hasEarlierEntries ? 0 : Math.max(0, Math.min(logTime - offsetMillis, maxTime)));
     }
 
     /** The next write of the metadata syncs the directory. */

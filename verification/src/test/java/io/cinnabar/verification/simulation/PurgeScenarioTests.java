@@ -10,6 +10,7 @@ import io.cinnabar.verification.simulation.check.Counter;
 import io.cinnabar.verification.simulation.cluster.EventQueue;
 import io.cinnabar.verification.simulation.cluster.ExecutorKind;
 import io.cinnabar.verification.simulation.cluster.SimulatedMachine;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The purge of erased details after a start, and on a new disk. */
@@ -42,6 +43,28 @@ class PurgeScenarioTests {
 
             assertThat(scenario.getCount(Counter.PURGES)).isOne();
             assertThat(Corruption.findContent(machine, "", erased.details())).isEmpty();
+        }
+    }
+
+    @Test
+    void replicasKeepTheirTurnsAfterAnOutageOfAll() {
+        try (Scenario scenario = new Scenario(3, new TestProfile().setPurgeMillis(PURGE_MILLIS))) {
+            scenario.buySeat(scenario.getLeader(), 0);
+            scenario.runMillis(2000);
+            scenario.getMachines().forEach(SimulatedMachine::kill);
+            scenario.runMillis(PURGE_MILLIS);
+            scenario.getMachines().forEach(SimulatedMachine::start);
+            scenario.runMillis(2 * PURGE_MILLIS);
+
+            List<Long> turnTimes = scenario.getMachines().stream()
+                    .flatMap(machine -> machine.getDisk().listFiles().stream())
+                    .filter(name -> name.startsWith("purged-"))
+                    .map(name -> Long.parseLong(name.substring("purged-".length())))
+                    .sorted()
+                    .toList();
+            assertThat(scenario.getCount(Counter.PURGES)).isGreaterThanOrEqualTo(3);
+            assertThat(List.of(turnTimes.get(1) - turnTimes.get(0), turnTimes.get(2) - turnTimes.get(1)))
+                    .allMatch(spacing -> spacing > PURGE_MILLIS / 4);
         }
     }
 
