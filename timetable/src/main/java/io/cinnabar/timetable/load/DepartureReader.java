@@ -6,14 +6,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cinnabar.client.named.DepartureLister;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.inventory.Booking;
-import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.Departure;
 import io.cinnabar.protocol.inventory.DepartureDefinition;
 import io.cinnabar.protocol.inventory.DepartureFilter;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.DepartureSummary;
 import io.cinnabar.protocol.inventory.LegRange;
-import io.cinnabar.protocol.inventory.Limits;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Result;
 import io.cinnabar.protocol.inventory.Seat;
@@ -37,7 +35,16 @@ final class DepartureReader {
     private final OperationSubmitter submitter;
 
     /** A definition, and the live bookings and blocked seats that refer to its indexes. */
-    record Contents(DepartureDefinition definition, List<Booking> bookings, List<Seat> blockedSeats) {}
+    record Contents(
+            DepartureDefinition definition, int definitionHash, ManifestReader manifest, List<Seat> blockedSeats) {
+        /** Blocks. */
+        List<Booking> readBookings() {
+            List<Booking> bookings = manifest.listBookings();
+            bookings.forEach(booking -> booking.lines()
+                    .forEach(line -> requireHash(definition.id(), definitionHash, line.definitionHash())));
+            return bookings;
+        }
+    }
 
     /** What a departure stores beside its definition and its summary. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -122,12 +129,12 @@ final class DepartureReader {
     }
 
     CompletableFuture<Contents> readContents(LoadedDeparture loaded) {
-        return readContents(loaded, readBookings(loaded), loaded.hasBlockedSeats());
+        return readContents(loaded, openManifest(loaded), loaded.hasBlockedSeats());
     }
 
     /** Includes a first booking or block since the listing. */
     CompletableFuture<Contents> readCurrentContents(LoadedDeparture loaded) {
-        return readContents(loaded, readBookings(loaded.getId(), null, new ArrayList<>()), true);
+        return readContents(loaded, ManifestReader.open(submitter, loaded.getId(), true), true);
     }
 
     CompletableFuture<DepartureDefinition> readCurrentDefinition(DepartureSummary summary) {
@@ -144,14 +151,12 @@ final class DepartureReader {
     }
 
     private CompletableFuture<Contents> readContents(
-            LoadedDeparture loaded, CompletableFuture<List<Booking>> pendingBookings, boolean readsBlockedSeats) {
+            LoadedDeparture loaded, CompletableFuture<ManifestReader> pendingManifest, boolean readsBlockedSeats) {
         int expectedHash = loaded.getState().definitionHash();
         return readCurrentDefinition(loaded.getSummary())
-                .thenCombine(pendingBookings, (definition, bookings) -> {
-                    bookings.forEach(booking -> booking.lines()
-                            .forEach(line -> requireHash(loaded.getId(), expectedHash, line.definitionHash())));
-                    return new Contents(definition, bookings, List.of());
-                })
+                .thenCombine(
+                        pendingManifest,
+                        (definition, manifest) -> new Contents(definition, expectedHash, manifest, List.of()))
                 .thenCompose(contents ->
                         readsBlockedSeats ? addBlockedSeats(contents, expectedHash) : completedFuture(contents));
     }
@@ -165,7 +170,8 @@ final class DepartureReader {
                         readBlockedSeats(new LegRange(id, lastStop - 1, lastStop), expectedHash),
                         (first, last) -> new Contents(
                                 contents.definition(),
-                                contents.bookings(),
+                                expectedHash,
+                                contents.manifest(),
                                 Stream.concat(first.stream(), last.stream())
                                         .distinct()
                                         .toList()));
@@ -189,10 +195,8 @@ final class DepartureReader {
         });
     }
 
-    CompletableFuture<List<Booking>> readBookings(LoadedDeparture loaded) {
-        return loaded.hasBookings()
-                ? readBookings(loaded.getId(), null, new ArrayList<>())
-                : completedFuture(List.of());
+    CompletableFuture<ManifestReader> openManifest(LoadedDeparture loaded) {
+        return ManifestReader.open(submitter, loaded.getId(), loaded.hasBookings());
     }
 
     /** Returns nothing for a departure that has reached its retire time since the listing. */
@@ -215,20 +219,6 @@ final class DepartureReader {
 
     private CompletableFuture<Result<Departure>> readDeparture(DepartureId id) {
         return submitter.submit(new Query.GetDeparture(id), null);
-    }
-
-    private CompletableFuture<List<Booking>> readBookings(
-            DepartureId id, @Nullable BookingId cursor, List<Booking> bookings) {
-        return submitter
-                .submit(new Query.GetManifest(id, cursor, Limits.MAX_MANIFEST_PAGE_BOOKINGS, false), null)
-                .thenCompose(result -> {
-                    if (!result.isAccepted()) {
-                        return completedFuture(bookings);
-                    }
-                    bookings.addAll(result.getValue().bookings());
-                    BookingId nextCursor = result.getValue().nextCursor();
-                    return nextCursor == null ? completedFuture(bookings) : readBookings(id, nextCursor, bookings);
-                });
     }
 
     private static void requireHash(DepartureId id, int expectedHash, int hash) {

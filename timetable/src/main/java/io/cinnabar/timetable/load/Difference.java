@@ -38,6 +38,10 @@ public record Difference(
     /** A booking that the new definition cannot keep. */
     public record Conflict(String reference, String reason) {}
 
+    public Difference {
+        retimedBookings = PackedStrings.copyOf(retimedBookings);
+    }
+
     public boolean needsDecision() {
         return kind == Kind.CONFLICT || kind == Kind.AMBIGUOUS || kind == Kind.MANUAL;
     }

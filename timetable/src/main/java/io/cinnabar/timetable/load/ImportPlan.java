@@ -94,9 +94,9 @@ final class ImportPlan {
                 resolution.getIdentityQuestions().keySet().stream()
                         .filter(departure -> !differences.containsKey(departure.getId())),
                 Pipeline.MANIFEST_WINDOW,
-                reader::readBookings,
-                (departure, bookings) ->
-                        report(departure.getId(), Kind.AMBIGUOUS, describeQuestion(departure), bookings.size()));
+                reader::openManifest,
+                (departure, manifest) -> report(
+                        departure.getId(), Kind.AMBIGUOUS, describeQuestion(departure), manifest.countBookings()));
         unresolved.addAll(resolution.getIdentityQuestions().keySet());
         Pipeline.run(
                 matching.unmatched().stream()
@@ -105,8 +105,8 @@ final class ImportPlan {
                                 && !departure.isRetired()
                                 && !departure.belongsToOtherFeed(options.feedName())),
                 Pipeline.MANIFEST_WINDOW,
-                reader::readBookings,
-                (departure, bookings) -> planAbsence(departure, bookings.size()));
+                reader::openManifest,
+                (departure, manifest) -> planAbsence(departure, manifest.countBookings()));
     }
 
     FieldMerge mergeFields(Match match) {
@@ -176,7 +176,7 @@ final class ImportPlan {
         DepartureDefinition after = Field.replaceFields(merge.target(), merge.keptFields(), before);
         StopMapping mapping = stopMapper.mapStops(loaded, Itinerary.fromStops(after.stops()));
         Difference difference = new DefinitionComparison(before, after, mapping.getNewIndexes())
-                .describe(contents.bookings(), contents.blockedSeats());
+                .describe(contents.readBookings(), contents.blockedSeats());
         List<String> changes = new ArrayList<>(describeQuestion(loaded));
         if (overlappingTrains.contains(match.train())) {
             changes.add("its train runs together with another, and that question has no answer");

@@ -16,7 +16,7 @@ final class Pipeline {
     /** Requests in flight. Each round trip waits for a sync, so a load's time is inversely proportional to this. */
     static final int WINDOW = 2048;
 
-    /** Lower, because each request collects all bookings of a departure. */
+    /** Lower, because each request holds a definition, and the first page of a {@link ManifestReader}. */
     static final int MANIFEST_WINDOW = 256;
 
     private Pipeline() {}
@@ -37,7 +37,7 @@ final class Pipeline {
         }
     }
 
-    private static <R> R getResult(CompletableFuture<R> future) {
+    static <R> R getResult(CompletableFuture<R> future) {
         try {
             return future.join();
         } catch (CompletionException e) {

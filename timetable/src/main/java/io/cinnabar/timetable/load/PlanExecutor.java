@@ -148,7 +148,7 @@ final class PlanExecutor {
                 (load, contents) -> {
                     Difference difference = new DefinitionComparison(
                                     contents.definition(), plan.createDefinition(load), load.newStopIndexes())
-                            .describe(contents.bookings(), contents.blockedSeats());
+                            .describe(contents.readBookings(), contents.blockedSeats());
                     if (difference.kind() == Kind.CONFLICT) {
                         plan.differences.put(load.match().id(), difference);
                         dropLoad(load);
