@@ -298,7 +298,7 @@ final class ClientConnection extends FramedConnection {
             Response response = beginResponse(frameId, isCommand, count, envelopes.length);
             response.skippedCount = skippedCount;
             if (!isCommand) {
-                scans.recordReads(envelopes);
+                scans.recordReads(envelopes, validator);
             }
             context.handler()
                     .submit(new RequestBatch(

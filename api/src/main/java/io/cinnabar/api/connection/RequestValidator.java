@@ -95,6 +95,13 @@ public final class RequestValidator {
         return stateMachine.readsDetails(envelope, 0);
     }
 
+    /** Requires a valid read. */
+    boolean isSnapshotScan(byte[] envelopes, int offset) {
+        return !EventRead.isEventRead(envelopes, offset)
+                && Envelope.getSegmentKey(envelopes, offset, 0) != ArchiveRead.SEGMENT_KEY
+                && stateMachine.isSnapshotScan(envelopes, offset);
+    }
+
     static InvalidRequest createForbidden(int index, Role role, Role requiredRole) {
         return new InvalidRequest(
                 index, Refusal.FORBIDDEN, "requires role=%s, but role=%s".formatted(requiredRole, role));

@@ -5,9 +5,6 @@ import io.cinnabar.protocol.Bytes;
 import io.cinnabar.protocol.Envelope;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.ScanPage;
-import io.cinnabar.protocol.admin.ArchiveRead;
-import io.cinnabar.protocol.events.EventRead;
-import io.cinnabar.protocol.inventory.Opcode;
 import io.cinnabar.replica.request.RequestBatch;
 import io.cinnabar.replica.request.RequestHandler;
 import java.util.ArrayDeque;
@@ -30,10 +27,10 @@ final class StartedScans {
     private final Deque<byte[]> endingReads = new ArrayDeque<>(0);
 
     /** Notes the scans that valid reads start. */
-    void recordReads(byte[] envelopes) {
+    void recordReads(byte[] envelopes, RequestValidator validator) {
         for (int offset = 0, end; offset < envelopes.length; offset = end) {
             end = offset + Envelope.getLength(envelopes, offset);
-            if (isSnapshotScan(envelopes, offset) && Bytes.getInt(envelopes, end - Integer.BYTES) == 0) {
+            if (validator.isSnapshotScan(envelopes, offset) && Bytes.getInt(envelopes, end - Integer.BYTES) == 0) {
                 byte[] read = Arrays.copyOfRange(envelopes, offset, end);
                 Bytes.putInt(read, read.length - Integer.BYTES, ScanPage.END_INDEX);
                 // A client repeats the first read while its page is pending.
@@ -53,12 +50,5 @@ final class StartedScans {
             endingReads.forEach(envelopes::writeBytes);
             handler.submit(new RequestBatch(false, envelopes.finish(), endingReads.size(), IGNORING_CALLBACK));
         }
-    }
-
-    private static boolean isSnapshotScan(byte[] envelopes, int offset) {
-        return !EventRead.isEventRead(envelopes, offset)
-                && Envelope.getSegmentKey(envelopes, offset, 0) != ArchiveRead.SEGMENT_KEY
-                && Opcode.fromCode(envelopes[Envelope.getReadBodyOffset(envelopes, offset)])
-                        .isSnapshotScan();
     }
 }
