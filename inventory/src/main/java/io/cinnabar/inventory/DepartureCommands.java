@@ -62,7 +62,8 @@ final class DepartureCommands {
             return Cause.DEPARTURE_CHANGED;
         }
         int hash = computeRequestedHash();
-        DepartureState state = old != null && header.exists() && request.importRecord != null && request.keepsStatus
+        boolean keepsStatus = header.exists() && request.importRecord != null && request.keepsStatus;
+        DepartureState state = old != null && keepsStatus
                 ? new DepartureState(
                         old.status(),
                         hash,
@@ -81,9 +82,13 @@ final class DepartureCommands {
                         false,
                         old == null ? 0 : old.delayMinutes(),
                         old == null ? Cancellation.NONE : old.cancellation());
-        return header.exists() && hasRequestedDefinition(header)
+        Cause cause = header.exists() && hasRequestedDefinition(header)
                 ? storeStatus(state, result)
                 : storeDefinition(state, result);
+        if (cause == null && !keepsStatus) {
+            header.setClosedAfterReopening(false);
+        }
+        return cause;
     }
 
     @Nullable
@@ -138,7 +143,18 @@ final class DepartureCommands {
         if (open && header.isPastCloseTime()) {
             return Cause.SALES_CLOSED;
         }
-        return storeStatus(header.decodeState().withStatus(open ? Status.OPEN : Status.CLOSED), result);
+        DepartureState state = header.decodeState();
+        if (open && header.isClosedAfterReopening()) {
+            header.setClosedAfterReopening(false);
+            state = state.withRemovedFromTimetable(true);
+        } else if (!open
+                && state.status() == Status.OPEN
+                && state.removedFromTimetable()
+                && departures.getRules().storesReopening()) {
+            header.setClosedAfterReopening(true);
+            state = state.withRemovedFromTimetable(false);
+        }
+        return storeStatus(state.withStatus(open ? Status.OPEN : Status.CLOSED), result);
     }
 
     @Nullable

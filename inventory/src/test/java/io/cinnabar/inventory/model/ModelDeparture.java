@@ -53,6 +53,7 @@ final class ModelDeparture {
     byte[] importRecord = new byte[0];
     int importedHash;
     boolean isRemovedFromTimetable;
+    boolean isClosedAfterReopening;
     int delayMinutes;
     boolean isCancelled;
     Set<Integer> cancelledStops = new HashSet<>();

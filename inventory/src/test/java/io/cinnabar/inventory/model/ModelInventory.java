@@ -653,6 +653,7 @@ final class ModelInventory {
         departure.origin = Origin.IMPORT;
         departure.importedHash = command.definition().computeHash();
         departure.isRemovedFromTimetable = false;
+        departure.isClosedAfterReopening = false;
         return departure.status == Status.WITHDRAWN ? setStatus(departure, Status.OPEN) : change;
     }
 
@@ -666,6 +667,12 @@ final class ModelInventory {
     private Change setSalesOpen(ModelDeparture departure, boolean isOpen) {
         rejectIf(isOpen && departure.isCancelled, Cause.DEPARTURE_CANCELLED);
         rejectIf(isOpen && departure.isPastCloseTime(now), Cause.SALES_CLOSED);
+        if (isOpen
+                ? departure.isClosedAfterReopening
+                : departure.status == Status.OPEN && departure.isRemovedFromTimetable) {
+            departure.isRemovedFromTimetable = isOpen;
+            departure.isClosedAfterReopening = !isOpen;
+        }
         return setStatus(departure, isOpen ? Status.OPEN : Status.CLOSED);
     }
 

@@ -6,14 +6,18 @@ import io.cinnabar.client.named.NamedLineRequest;
 import io.cinnabar.client.named.ReaccommodationReport;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.DepartureState;
 import io.cinnabar.protocol.inventory.Precondition;
+import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
 import io.cinnabar.protocol.inventory.Stop;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The report of a move, and that of its dry run, say what happens to each booking. */
 class MoveReportTests extends NamedInventoryTestBase {
@@ -72,6 +76,54 @@ class MoveReportTests extends NamedInventoryTestBase {
         cancelFirstStop();
 
         assertUnplaced(Cause.BOOKING_TOO_LARGE);
+    }
+
+    @Test
+    void reopenedTrainTakesPassengersWhileItsSalesAreClosed() {
+        operate(new Command.WithdrawDeparture(TARGET, readTargetState()));
+        operate(new Command.SetSalesOpen(TARGET, true));
+        DepartureState reopened = readTargetState();
+        operate(new Command.SetSalesOpen(TARGET, false));
+        buy(createLine("1"));
+        operate(new Command.SetCancelled(SOURCE, true));
+
+        assertThat(movePassengers(true).moved()).hasSize(1);
+        assertThat(movePassengers(false).moved()).hasSize(1);
+        operate(new Command.SetSalesOpen(TARGET, true));
+        assertThat(readTargetState()).isEqualTo(reopened);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "every line needs seats; see journal/bugs/swap-seats-departed-passengers.md",
+            withExceptions = AssertionError.class)
+    void swapOnATrainUnderWayIgnoresPassengersWhoHaveLeft() {
+        Instant pastTime = Instant.parse("2090-03-01T08:00:00Z");
+        Instant laterTime = pastTime.plusSeconds(3600);
+        load(
+                "3",
+                List.of(
+                        new Stop("ZH", "Zürich", pastTime, pastTime, true, true),
+                        new Stop("OL", "Olten", laterTime, laterTime, true, true),
+                        new Stop("BN", "Bern")),
+                COACHES);
+        buy(createRangeLine("3", "ZH", "OL"));
+        advanceTime(Duration.ofMillis(laterTime.toEpochMilli() - logTime));
+
+        ReaccommodationReport report = first.getDisruptions()
+                .swapCoaches(new DepartureId("3", DATE), COACHES.subList(0, 1), false)
+                .join()
+                .requireValue();
+
+        assertThat(report.applied()).isTrue();
+    }
+
+    private DepartureState readTargetState() {
+        return submit(new Query.GetSummaries(List.of(TARGET)), null)
+                .join()
+                .getValue()
+                .getFirst()
+                .state();
     }
 
     private void assertUnplaced(Cause expectedCause) {
