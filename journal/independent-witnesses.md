@@ -13,7 +13,10 @@ correct replica, a restart erased the evidence of a divergence, and a bare major
 | Store the origin in the manifest | Exact, but it changes checkpoints, backups and archives, and a confirmation would wait for the next checkpoint. An empty file that names the index precedes the transfer's commit instead. |
 | Make a start wait for the peers' digests | Not needed: a peer sends them first on each connection, and the start needs that peer's later messages, or the grace period, to serve. |
 
-**A wrong guess.** The digest that a start requests was at first skipped by the requester itself, because two digests of its replay were still running. It now waits for them.
+**Wrong guesses.** A copy at first waited for the next periodic digest. Two of some thousand simulated runs then injected a fault before it, and ended in a tie; in one, both followers were
+copies of the leader. A copy now requests its confirmation, and among voters of one origin a plain quorum decides.
+
+The digest that a start requests was at first skipped by the requester itself, because two digests of its replay were still running. It now waits for them.
 
 **Cost.** One byte in a lease offer and in a copy's digests, from version 8; a cluster of version 7 still counts copies. One directory sync before a transfer from one source is stored.
 A start whose checkpoint no peer has a digest of makes every replica hash its images once.

@@ -6,6 +6,7 @@ import io.cinnabar.cluster.CurrentMembership;
 import io.cinnabar.cluster.Membership;
 import io.cinnabar.cluster.PeerMessageType;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.protocol.admin.StateDigest;
 import io.cinnabar.replica.PeerMessageRouter;
 import io.cinnabar.replica.ReplicaEnvironment;
@@ -62,6 +63,7 @@ public final class DigestMonitor {
     private @Nullable StateDigest contradictedDigest;
 
     private boolean isLoadedStateUncompared;
+    private boolean isConfirmationRequestDue;
 
     /** Lists the data directory, with blocking I/O. */
     public DigestMonitor(ReplicaEnvironment environment, Consumer<String> divergenceListener) {
@@ -120,8 +122,15 @@ public final class DigestMonitor {
                         .formatted(contradictedDigest.index());
     }
 
-    /** Returns true once for a loaded checkpoint, if no peer has reported a digest to compare its state with. */
+    /**
+     * Returns true once for a loaded checkpoint, if no peer has reported a digest to compare its state with. Returns true
+     * once for a copy too, when the voters could confirm it: until then, a further fault would end in a tie.
+     */
     boolean pollDigestRequest() {
+        if (isConfirmationRequestDue && copiedOriginId != NO_ORIGIN && canVotersConfirmCopy()) {
+            isConfirmationRequestDue = false;
+            return true;
+        }
         if (!isLoadedStateUncompared || reportsByPeerId.isEmpty()) {
             return false;
         }
@@ -141,6 +150,14 @@ public final class DigestMonitor {
                 .distinct()
                 .count();
         return isExchanging && originCount > 1 && originCount < MIN_DECIDING_COUNT;
+    }
+
+    private boolean canVotersConfirmCopy() {
+        DigestVotes votes = collectVotes();
+        ReplicaSet peerIds = votes.voterIds().without(membership.getReplicaId());
+        ReplicaSet reportingIds = peerIds.filter(id -> hasReportedSince(id, 0));
+        return reportingIds.equals(peerIds)
+                || reportingIds.stream().anyMatch(id -> votes.getOriginId(id) != copiedOriginId);
     }
 
     private boolean hasReportedSince(int peerId, long minIndex) {
@@ -198,10 +215,12 @@ public final class DigestMonitor {
     void onCheckpointLoaded(long index) {
         copiedOriginId = copyMarkers.selectOrigin(index);
         isLoadedStateUncompared = index > 0;
+        isConfirmationRequestDue = true;
     }
 
     /** Reports that a transfer has become the stored checkpoint. It has either its own marker or none. */
     void onTransferStored(long index) {
+        isConfirmationRequestDue = true;
         copyMarkers.removeMarkersThrough(index - 1);
         copiedOriginId = copyMarkers.selectOrigin(index);
     }

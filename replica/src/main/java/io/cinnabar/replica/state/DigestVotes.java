@@ -16,14 +16,16 @@ public record DigestVotes(
         ReplicaSet voterIds, Predicate<IntPredicate> quorumCheck, Map<Integer, DigestReport> reportsByReplicaId) {
     /**
      * Returns another digest at that index from a majority of the independent executions. Its reporters are also a quorum,
-     * because the replicas that are repaired give up their logs and votes.
+     * because the replicas that are repaired give up their logs and votes. If all voters have one origin, they share
+     * every error from before the copies, and a quorum suffices.
      */
     Optional<StateDigest> findOverridingDigest(StateDigest digest) {
         return streamOtherDigests(digest)
                 .filter(other -> {
                     ReplicaSet reporterIds = listReporters(other);
                     return quorumCheck.test(reporterIds::contains)
-                            && countOrigins(reporterIds) > countOrigins(voterIds.subtract(reporterIds));
+                            && (countOrigins(reporterIds) > countOrigins(voterIds.subtract(reporterIds))
+                                    || countOrigins(voterIds) == 1);
                 })
                 .findFirst();
     }

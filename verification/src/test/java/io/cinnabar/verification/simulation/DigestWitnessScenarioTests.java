@@ -60,19 +60,19 @@ class DigestWitnessScenarioTests {
     }
 
     @Test
-    void confirmedCopyCountsAgainstItsSource() {
+    void copyRequestsItsConfirmationAndThenCountsAgainstItsSource() {
         try (Scenario scenario = new Scenario(3, profile)) {
             SimulatedMachine source = scenario.getLeader();
             SimulatedMachine copy = scenario.listFollowers().getLast();
             copyLeaderState(scenario, copy, /* isLeaderDiverged= */ false);
-            assertThat(copy.getDisk().listFiles()).anyMatch(name -> name.startsWith("checkpoint.copy-"));
+            scenario.runMillis(1500);
+            assertThat(copy.getDisk().listFiles()).noneMatch(name -> name.startsWith("checkpoint.copy-"));
 
             injectDivergence(scenario, source);
             computeDigests(scenario);
 
             scenario.checkProgress();
             assertThat(getRepairCount(source)).isOne();
-            assertThat(copy.getDisk().listFiles()).noneMatch(name -> name.startsWith("checkpoint.copy-"));
         }
     }
 
@@ -213,6 +213,7 @@ class DigestWitnessScenarioTests {
         }
         copy.start();
         scenario.waitUntil(() -> Scenario.hasReached(copy, "checkpoint_committed"));
+        assertThat(copy.getDisk().listFiles()).anyMatch(name -> name.startsWith("checkpoint.copy-"));
         scenario.stopLoad();
         scenario.network.heal();
         scenario.waitUntil(() -> copy.getStatus().health().isComplete());
