@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A disk of an abandoned history returns. Two simulations with one seed are equal until the test treats them differently,
@@ -148,6 +149,18 @@ class ForkScenarioTests {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void votersThatTheAbandonedHistoryAddedRemoveNoVoter(boolean hasEmptyDisk) {
+        checkAddedVoter(hasEmptyDisk, /* restartsEmptyDisk= */ false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its disk is no longer empty, and has the abandoned membership",
+            withExceptions = AssertionError.class)
+    void emptyReplicaThatHasMetAnAbandonedVoterRejoinsAfterARestart() {
+        checkAddedVoter(/* hasEmptyDisk= */ true, /* restartsEmptyDisk= */ true);
+    }
+
+    private void checkAddedVoter(boolean hasEmptyDisk, boolean restartsEmptyDisk) {
         Supplier<Scenario> factory = () -> new Scenario(3, profile);
         List<Image> images = recordAbandonedDisks(factory, abandoned -> {
             SimulatedMachine added = addMachine(abandoned);
@@ -173,6 +186,9 @@ class ForkScenarioTests {
                 scenario.startAll();
                 scenario.runMillis(3000);
                 assertThat(erased.getMembership()).isEqualTo(added.getMembership());
+                if (restartsEmptyDisk) {
+                    erased.kill();
+                }
                 scenario.network.heal();
             }
 
