@@ -20,3 +20,5 @@ The spill is freed only as the feed writes, and a checkpoint waits for the feed.
 The releases of details use the same buffers. An entry's details are now all appended before its releases are passed on; a release never preceded its append.
 
 **Limits.** On a disk that is nearly full, the events in flight are in native memory that `state-memory-bytes` does not count. No entry is dispatched until the feed has written all but 64 MiB.
+
+**Speed.** One comparison of `bench throughput --state 200MB` on 32 cores was inconclusive. The search ended at 423,000 and 220,000 commands/s before, and at 348,000 after; three further runs, of both builds, exceeded the 170 s that they were given.

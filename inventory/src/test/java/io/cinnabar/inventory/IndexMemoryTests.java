@@ -27,9 +27,11 @@ final class IndexMemoryTests extends InventoryTestBase {
     @ParameterizedTest
     @ValueSource(ints = {300, 700, 1100, 2000})
     void aRestartBuildsNoLargerIndexes(int bookingCount) {
-        sellDeparture(createDepartureId("live"), bookingCount);
         sellDeparture(createDepartureId("retired"), bookingCount);
+        // Drops its indexes, as a sweep does once timed ids have expired.
+        inventory.reloadImages();
         retire(createDepartureId("retired"));
+        sellDeparture(createDepartureId("live"), bookingCount);
         sweepResults();
         long indexBytes = getIndexBytes();
 
