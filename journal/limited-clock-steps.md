@@ -17,3 +17,9 @@ otherwise. Requests are refused until the clocks are corrected, or `confirm-time
 
 **Cost.** Availability: a cluster that was down for over two days, or suspended for over 15 minutes, needs an operator. A wrong step within the limits is still taken, and so are several in a row.
 A leader of release 0.3 takes any step.
+
+## Not built
+
+- **A restore that moves log time back.** Results and holds wait in queues that are ordered by time, so one entry from the future would block their reclamation, and timed ids that the step has expired could sell again.
+  A backup from before the step, or an archive `--until` that time, leaves the state without either risk.
+- **Stamping an entry with the acknowledgements' clocks,** against a suspension that stops both clocks of the leader. An entry's time is fixed before it is replicated, so a later one would need a second entry, and each reply a second commit.

@@ -149,8 +149,10 @@ final class ClockCheck {
         long nowMillis = context.getNowMillis();
         if (maxTime > minTime + TOLERANCE_MILLIS) {
             unboundedMillis = nowMillis;
-            isUnsynchronized = nowMillis - startMillis >= context.settings.electionTimeoutMillis()
-                    && !mayMajorityBeAhead(logTime, /* countsMissing= */ false);
+            // A step never comes if one of the clocks that are ahead has fallen silent.
+            boolean isStepPossible = mayMajorityBeAhead(logTime, /* countsMissing= */ false);
+            isUnsynchronized = nowMillis - startMillis
+                    >= (isStepPossible ? RESPONSE_TIMEOUT_MILLIS : context.settings.electionTimeoutMillis());
             return NOT_ESTABLISHED;
         }
         // The bound suffices, but a step is more exact, and exposes a process whose clocks both stopped.

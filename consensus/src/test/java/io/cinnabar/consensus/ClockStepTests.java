@@ -148,6 +148,21 @@ class ClockStepTests {
         assertNextCommandTime(cluster, 0);
     }
 
+    @Test
+    void leaderRefusesRequestsIfAClockThatItsStepNeedsFallsSilent() {
+        TestCluster cluster = startCluster(3);
+        cluster.replicas.forEach(cluster::kill);
+        cluster.run(1_000);
+        cluster.replicas.get(1).wallOffsetMillis = 2 * MINUTE_MILLIS;
+        cluster.replicas.get(2).wallOffsetMillis = 5 * MINUTE_MILLIS;
+        cluster.hold(packet -> packet.from() == 3
+                && (packet.message() instanceof RaftMessage.AppendResponse
+                        || packet.message() instanceof RaftMessage.VoteResponse));
+        cluster.replicas.forEach(cluster::restart);
+
+        assertRefusal(cluster);
+    }
+
     private static TestCluster startCluster(int replicaCount) {
         TestCluster cluster = new TestCluster(replicaCount);
         cluster.commit(cluster.waitUntilStable());
