@@ -78,6 +78,7 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
     /** Only the voters' heartbeats reveal a divergence, and another reader can supply entries and read indexes without them. */
     private static final long MAX_HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final long WRITE_RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long SITE_RETURN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ReplicaEnvironment environment;
@@ -114,6 +115,7 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
     private long entryNanos;
     private long heartbeatNanos;
     private long publisherCheckNanos;
+    private long writeRetryNanos;
     private int repairCount;
     private @Nullable Runnable drainListener;
 
@@ -135,6 +137,7 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
         startMillis = environment.wallClock().getAsLong() - environment.uptimeMillis();
         entryNanos = environment.getNanos() - MAX_ENTRY_INTERVAL_NANOS;
         publisherCheckNanos = environment.getNanos();
+        writeRetryNanos = environment.getNanos();
 
         LogListener logListener = new LogListener();
         log = new ReaderLog(environment, settings.raft(), storage, core, view, logListener);
@@ -307,6 +310,11 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
         upstream.tick(nowNanos);
         reads.tick(nowNanos);
         if (!isStarted || upstream.isExcluded()) {
+            // The maintenance does not run, and a write that waits for space may be what ends this state.
+            if (nowNanos - writeRetryNanos >= WRITE_RETRY_INTERVAL_NANOS) {
+                writeRetryNanos = nowNanos;
+                storage.deferredWrites().retryWrites();
+            }
             return;
         }
 

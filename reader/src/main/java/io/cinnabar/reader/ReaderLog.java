@@ -55,7 +55,9 @@ final class ReaderLog implements CommittedLog, ManagedLog, LogOutput {
     private boolean isAwaitingRepair;
     private long nextWriteNanos;
     private List<Lineage.TermStart> storedStarts = List.of();
-    private boolean isStoringLineage;
+
+    /** Is true until the first write of the metadata, which on a full disk could otherwise replace a later lineage. */
+    private boolean isStoringLineage = true;
 
     ReaderLog(
             ReplicaEnvironment environment,
@@ -82,6 +84,7 @@ final class ReaderLog implements CommittedLog, ManagedLog, LogOutput {
                     if (storage.directory().getCondition() != DataDirectory.Condition.INTACT) {
                         storage.directory().writeMetadata(storage.restartState().metadata(), 0);
                     }
+                    core.execute(() -> isStoringLineage = false);
                     core.execute(() -> storage.log()
                             .start(
                                     environment.executors().log(),

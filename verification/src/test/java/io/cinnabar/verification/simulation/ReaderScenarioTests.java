@@ -3,6 +3,7 @@ package io.cinnabar.verification.simulation;
 import static io.cinnabar.verification.simulation.cluster.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.engine.FormatVersion;
 import io.cinnabar.protocol.ByteReader;
 import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Operation;
@@ -202,6 +203,21 @@ class ReaderScenarioTests {
         scenario.waitUntil(() -> reader.isServing() || reader.isRemoved());
 
         assertThat(reader.isRemoved()).isTrue();
+    }
+
+    /** It must store the cluster's version before it accepts a heartbeat, and so before its maintenance runs. */
+    @Test
+    void readerThatStartsOnAFullDiskServesOnceItHasSpace() {
+        SimulatedReader reader = scenario.cluster.addReader(profile.build());
+        reader.start();
+        scenario.waitUntil(() -> reader.getDisk().exists("identity"));
+        reader.getDisk().setCapacityBytes(reader.getDisk().getUsedBytes());
+        scenario.runMillis(1000);
+        assertThat(reader.getStatus().health().formatVersions().min()).isEqualTo(FormatVersion.CURRENT - 1);
+
+        reader.getDisk().setCapacityBytes(Long.MAX_VALUE);
+
+        waitUntilReady(reader);
     }
 
     @Test
