@@ -16,6 +16,10 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 
 ## Consensus and storage
 
+- [A history has an identity](history-identity.md)
+- [Only independent states are witnesses](independent-witnesses.md)
+- [Wall clocks alone cause no large step of log time](limited-clock-steps.md)
+- [Disk quotas](disk-quotas.md)
 - [Restart rules](restart-rules.md)
 - [Restored and re-owned disks](restored-disks.md)
 - [Merging the remaining disks offline](salvage.md)
@@ -45,6 +49,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 
 ## Execution
 
+- [Events spill from the heap](spilled-events.md)
 - [Segments and snapshots](segments-and-snapshots.md)
 - [The state as 256 deterministic images](state-images.md)
 - [Schedulers](schedulers.md)
@@ -89,6 +94,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 
 ## Requests and interfaces
 
+- [A key belongs to its caller](key-owners.md)
 - [The request path under load](request-path.md)
 - [The write path on the new state layout](write-path.md)
 - [Client batching and retries](client-retries.md)
@@ -114,6 +120,7 @@ state layout of release 0.1, which [images](state-images.md) replaced.
 
 ## Verification and measurement
 
+- [Where the time goes](where-the-time-goes.md)
 - [The deterministic simulator](simulator.md)
 - [Checking histories of real processes](history-checking.md)
 - [The independent check of release 0.3.0](release-check.md)

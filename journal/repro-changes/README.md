@@ -63,3 +63,18 @@ A model that wrote neither change made and ran these.
 |---|---|
 | [client-forged-keyed-result](client-forged-keyed-result.diff) | `forBooking` takes a booking id and a fingerprint with an extension, so the client forges both halves. The admin gets 422. A rejection that is stored under that fingerprint does answer the admin, with 409, so the fingerprint matches and the role check causes the 422. |
 | [environment-lock-file-deleted](environment-lock-file-deleted.diff) | Its second start had `/dev/null` as its input. `--exit-with-parent` now watches the input before the lock is taken, as a standby needs, so that process exited with 0 before it tried the lock. The copy keeps the input open. It damages the log on 23706a1, and all ten starts are refused on bd396e42 and now. |
+
+## Since format 8
+
+The authors of the fixes wrote these, and another model read each diff.
+
+| Diff | Why the copy is as strict |
+|---|---|
+| [api-erasure-expired-forward](api-erasure-expired-forward.diff), [retry-optional-version](retry-optional-version.diff), [retry-example-random-booking-id](retry-example-random-booking-id.diff) | They step the clock by weeks or years, which is now withheld. One added line confirms it. |
+| [topology-diverged-reader-serves-after-restart](topology-diverged-reader-serves-after-restart.diff) | Its divergence came from a fork, which is now refused. The copy inverts a bit of the reader's memory, and also requires an answer. |
+| [topology-status-crashes-with-reader](topology-status-crashes-with-reader.diff) | Restarted voters now report a digest, so the copy also stops them all. |
+| [leads-semicolon-drops-wheelchair-space](leads-semicolon-drops-wheelchair-space.diff) | An invalid file exits with 1, not 2. The copy also requires the line and the field in the message. |
+| [operator-archive-full-disk-never-expires](operator-archive-full-disk-never-expires.diff), [operator2-archiver-trusts-failed-sync](operator2-archiver-trusts-failed-sync.diff) | The archiver now retries instead of exiting, so the copies wait for its warning. |
+| [operator2-interrupted-restore-keeps-erased-details](operator2-interrupted-restore-keeps-erased-details.diff) | The scratch file has no name now, so the copy finds it among the open files. |
+
+[operator2-replicas-purge-together](operator2-replicas-purge-together.diff) is **weaker**: it compares the second purges. The original still shows the first ones running together.
