@@ -28,3 +28,16 @@ Only the last was built. The others were rejected by reasoning.
 
 The secret travels in the unused request id of the wrapped envelope, whose two lowest bits validation compares with the keys. And any record of the key first counted as proof that it had no earlier sale;
 `KeyScopeTests.theRecordOfAnotherRequestDoesNotHideASaleWithoutARecord` showed that it must be a record of the same request.
+
+## Cost
+
+Commits 41b232f5 and 5cd6f686 ran alternately on 32 cores of a shared host; other fixes lie between them. No difference exceeds the noise.
+
+| | Before | After |
+|---|---|---|
+| `bench execution --state 200MB`, sequential, thousand commands/s | 444, 513, 528 | 479, 459, 539 |
+| The same with 8 workers | 2,021, 2,635, 2,237 | 2,431, 2,354, 3,025 |
+| `bench latency --interface http --replicas 3 --rate 30k`, cores of the cluster | 9.7 | 9.1, 9.6 |
+| Its p99 in two periods, ms | 10, 13 | 21, 25; 8, 20 |
+
+Three of the six runs over HTTP reached the time limit of the comparison before their report.

@@ -14,4 +14,4 @@
 
 **Test.** `TokenProofTests`.
 
-**Cost.** One signature and one verification for each connection, and 86 more characters in a token. Not measured. The new client cannot use a new token with a replica of 0.3.0.
+**Cost.** One signature and one verification for each connection, and 86 more characters in a token. Not measured. The new client cannot use a new token with a replica of 0.3.0. `token list` of 0.3.0 shows a row for each key.

@@ -13,3 +13,5 @@
 **Test.** `BookingHistoryTests.onlyTheOldestIdsAreForgottenAtTheLimitOfVersionSevenAndNoneLater`, `RequestRecordsTests.fullRingGrowsFromVersionEight`.
 
 **Cost.** 8 bytes for each opaque hold and 16 for each opaque key, plus their index, without the former ceiling. The partition pauses whenever that index is rebuilt larger.
+In one run of the state machine alone, on a busy machine, one departure took 33,554,432 holds by names before it refused, and then still sold under a timed id. The longest command took 0.8 s
+up to 10 million holds, 2.1 s up to 20 million, and 3.7 s after that. An index that grows incrementally, as that of the results does, would remove those pauses.

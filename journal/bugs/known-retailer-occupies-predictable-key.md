@@ -10,4 +10,4 @@
 
 **Test.** `DerivedIdTests`; `IdempotencyKeyTests.aSellerCannotMakeThePredictableKeyOfAnotherFail`, which was expected to fail.
 
-**Cost.** Up to five SHA-256 blocks more for a sale under a named key, and a receipt under a timed one has 16 bytes more, plus repeated coach labels. The time was not measured. An id that a seller states itself can still be occupied.
+**Cost.** Up to five SHA-256 blocks more for a sale under a named key, and a receipt under a timed one has 16 bytes more, plus repeated coach labels. [The time](../key-owners.md#cost) is within the noise. An id that a seller states itself can still be occupied.

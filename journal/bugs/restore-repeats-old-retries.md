@@ -10,3 +10,4 @@ All take `--retries-ended`.
 **Tests.** `ClusterMigrationTests.salvageRefusesUnexpiredResults` and `backupIsRefusedUntilItsResultsHaveExpired`.
 
 **Open.** Data that 0.2.0 has converted gets no refusal, so an upgrade from 0.2.0 must wait until 11 minutes after the last request to 0.1.
+A refusal there was considered again for format version 8, and not built: a converted result looks like that of any plain command, so it would refuse every upgrade of a cluster that has just sold.
