@@ -323,8 +323,10 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private static void writeMembersFile(FileSystem fileSystem, byte[] content) {
-        fileSystem.replaceFile(
-                MEMBERS_NAME, MEMBERS_FORMAT.finish(MEMBERS_FORMAT.begin().writeBytes(content)));
+        new SpareFiles(fileSystem)
+                .replaceFile(
+                        MEMBERS_NAME,
+                        MEMBERS_FORMAT.finish(MEMBERS_FORMAT.begin().writeBytes(content)));
     }
 
     /** Releases the lock. */
@@ -349,7 +351,8 @@ public final class DataDirectory implements AutoCloseable {
 
     private static void writeIdentity(FileSystem fileSystem, DirectoryIdentity identity, int version) {
         ChecksummedContent format = new ChecksummedContent(IDENTITY_MAGIC, version);
-        fileSystem.replaceFile(IDENTITY_NAME, format.finish(format.begin().writeBytes(encodeIdentity(identity))));
+        new SpareFiles(fileSystem)
+                .replaceFile(IDENTITY_NAME, format.finish(format.begin().writeBytes(encodeIdentity(identity))));
     }
 
     /** Returns the body of the identity file, or null if it is damaged or missing. */

@@ -1,7 +1,6 @@
 package io.cinnabar.storage.metadata;
 
 import io.cinnabar.protocol.ByteReader;
-import io.cinnabar.storage.file.FileHandle;
 import io.cinnabar.storage.file.FileIdentity;
 import io.cinnabar.storage.file.FileSystem;
 import io.cinnabar.storage.file.UnreadableFileException;
@@ -45,6 +44,7 @@ final class MetadataFile {
     private static final ChecksummedContent FORMAT = new ChecksummedContent(0x4154_454d, StoredMetadata.VERSION);
 
     private final FileSystem fileSystem;
+    private final SpareFiles spareFiles;
 
     /** The files and seals that the next write makes obsolete, in ascending order of generation. */
     private List<String> names;
@@ -54,6 +54,7 @@ final class MetadataFile {
 
     MetadataFile(FileSystem fileSystem) {
         this.fileSystem = fileSystem;
+        spareFiles = new SpareFiles(fileSystem);
         names = fileSystem.listFiles().stream()
                 .filter(NAME_PATTERN.asMatchPredicate())
                 .sorted(Comparator.comparingLong(MetadataFile::parseNumber))
@@ -85,25 +86,23 @@ final class MetadataFile {
         long number = getLastNumber() + 1;
         String name = NAME_PREFIX + "-" + number;
         boolean isRetry = number == lastCreatedNumber;
-        try (FileHandle file = fileSystem.create(name)) {
+        spareFiles.writeFile(name, () -> {
             lastCreatedNumber = number;
             FileIdentity identity = fileSystem.getIdentity(name);
-            byte[] bytes = FORMAT.finish(
+            return FORMAT.finish(
                     metadata.encode(FORMAT.begin().writeLong(identity.inode()).writeLong(identity.birthTimeNanos())));
-            file.write(0, bytes, 0, bytes.length);
-            file.sync();
-        }
+        });
         if (isRetry) {
             // Otherwise a power loss could keep the seal together with the failed attempt's file of the same name.
             fileSystem.syncDirectory();
         }
         beforeSeal.accept(number);
         String sealName = formatSealName(name, fileSystem.getIdentity(name));
-        fileSystem.create(sealName).close();
+        spareFiles.createMarker(sealName);
         fileSystem.syncDirectory();
         List<String> obsoleteNames = names;
         names = List.of(name, sealName);
-        obsoleteNames.forEach(fileSystem::delete);
+        obsoleteNames.forEach(spareFiles::discardFile);
         return number;
     }
 

@@ -19,7 +19,7 @@
  * </ul>
  *
  * <p>A write syncs {@code metadata-N}, creates the empty file {@code metadata-N.seal-INODE-BIRTH-CHANGE}, syncs the
- * directory, and deletes the predecessor. A start reads the last sealed generation.
+ * directory, and deletes the predecessor, or renames it to a missing {@code spare-N}. A start reads the last sealed generation.
  *
  * <p>The version of {@code identity} is the cluster version, and a release refuses a later one than its own. A start
  * raises any below 7. Versions 3 to 6 open as they are; versions 1 and 2 are converted by {@code cinnabar migrate}.

@@ -197,6 +197,7 @@ class DataDirectoryTests {
             DataDirectory.format(disk, IDENTITY);
             DataDirectory directory = DataDirectory.open(disk, IDENTITY);
             directory.writeMetadata(new byte[700], /* storedCommitIndex= */ 0);
+            disk.listFiles().stream().filter(name -> name.startsWith("spare-")).forEach(disk::delete);
             if (isSealRefused) {
                 disk.setMaxFileCount(disk.listFiles().size() + 1);
             } else {

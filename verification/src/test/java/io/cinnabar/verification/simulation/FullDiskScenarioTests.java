@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Full disks on a majority. The simulator fails a test in which a running replica exits for lack of space. */
 class FullDiskScenarioTests {
@@ -121,13 +120,23 @@ class FullDiskScenarioTests {
     }
 
     @Test
-    @ExpectedToFail(value = "each generation of the metadata is a new file", withExceptions = AssertionError.class)
     void followersWithoutAFreeInodeElectALeader() {
         SimulatedMachine leader = scenario.getLeader();
         List<SimulatedMachine> followers = scenario.listFollowers();
         followers.forEach(machine -> machine.getDisk().setMaxFileCount(0));
 
         leader.kill();
+        scenario.runMillis(10_000);
+
+        assertThat(scenario.cluster.findLeader()).isNotNull();
+    }
+
+    @Test
+    void replicasWithoutAFreeInodeRestartAndElectALeader() {
+        scenario.getMachines().forEach(machine -> machine.getDisk().setMaxFileCount(0));
+
+        scenario.getMachines().forEach(SimulatedMachine::kill);
+        scenario.getMachines().forEach(SimulatedMachine::start);
         scenario.runMillis(10_000);
 
         assertThat(scenario.cluster.findLeader()).isNotNull();
