@@ -90,7 +90,7 @@ All ran on 4a55b7503.
 
 - **One start never finished.** The script deleted its logs. The sync records show that two replicas ran, and that the third opened its storage and stopped before it started its log.
   That was one of about 2,500 data directories. A port in use left another record in 34 of 34 trials. It did not recur in 2,640 further starts. Unproved candidates are a deadlock between
-  `Transport.preload` and the main thread, which initialize Netty's classes together, and a signal to a reused process id. A thread dump would decide.
+  `Transport.preload` and the main thread, which initialize Netty's classes together, and a signal to a reused process id. A thread dump would decide; see [the later attempts](bugs/start-never-listened.md).
 - **A slow stretch after a change of leader.** At 200,000 commands/s, with a new leader and two or three replicas rejoining, the rate stayed near 160,000 for 6 to 12 s, in three cases.
   That fits the 82% of `CatchUpThrottle`, since a new leader has not measured the normal rate, but the cause was not isolated.
 - Runs on earlier commits found two faults, both since fixed. `token revoke` wrongly blamed `cluster.properties` during a change of membership, and a reader ignored `--peer-proxy`, which it now refuses.

@@ -10,6 +10,8 @@
   - Tried: the same reopening in the shell before the JVM starts, with `dd oflag=nonblock`. The JVM then reports the failed write on descriptor 2, and blocks there.
   - Tried: both descriptors. The JVM starts. But the replica's own log then needs a blocking descriptor back, or it loses events and cuts lines whenever its reader lags, and the shell's
     `open` itself blocks on a named pipe without a reader. Not adopted: that risks every start, for one that only waits until its output is read.
+  - Tried: a private pipe for descriptor 1, which `cat` forwards. The JVM starts. But as process 1 of a namespace, as in a container, its exit kills `cat`, and the message of an exhausted
+    heap was lost in 1 of 20 runs on a busy core (0 of 40 on an otherwise unloaded one). Not adopted: every replica would risk its last message. A file for that output needs a writable path, and hides it from the operator's log.
   - Silencing the JVM would hide its warnings also when output works.
 - **Tests.** `BlockedOutputTests.heapThatIsExhaustedBeforeAnyOutputEndsTheProcess`. `warningOfTheJvmDoesNotBlockTheStart` is expected to fail. A real replica with a full pipe
   sells after SIGQUIT, and ends on SIGTERM.
