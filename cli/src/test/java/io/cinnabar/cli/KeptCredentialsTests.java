@@ -11,12 +11,14 @@ import io.cinnabar.localcluster.LocalCluster;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.transport.RemovedReplicaException;
+import io.cinnabar.transport.security.Predecessors;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +92,21 @@ class KeptCredentialsTests {
         assertThat(CredentialIssuer.open(directory.resolve("second")).listTokens())
                 .isNotEmpty()
                 .noneMatch(token -> token.name().equals("sell"));
+    }
+
+    @Test
+    void secondRestoreStillDialsTheOriginalCluster() throws IOException {
+        Path former = copyOriginal("twice");
+        List<ReplicaAddress> originalAddresses =
+                CredentialIssuer.open(former).getConfiguration().addresses();
+        restore("discarded", former).assertExitCode(0);
+        Path discarded = directory.resolve("discarded");
+        LocalCluster.deleteCluster(discarded.resolve("replica-1"));
+
+        restore("kept", discarded).assertExitCode(0);
+
+        assertThat(Predecessors.readAddresses(directory.resolve("kept/replica-1/security")))
+                .containsAll(originalAddresses);
     }
 
     @ParameterizedTest

@@ -10,6 +10,7 @@ import io.cinnabar.server.config.ReaderDirectories;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.server.security.ReplicaProbe;
 import io.cinnabar.transport.security.Credential;
+import io.cinnabar.transport.security.Predecessors;
 import io.cinnabar.transport.security.SecurityFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,11 +79,12 @@ record FormerCluster(Path directory) {
         }
     }
 
-    /** Returns a new set with the addresses of the replicas and readers. */
+    /** Returns a new set with the addresses of the replicas and readers, and of the clusters whose credentials this one kept. */
     Set<ReplicaAddress> listAddresses() throws IOException {
         ClusterConfiguration cluster = ClusterFile.read(directory);
         Set<ReplicaAddress> addresses = new LinkedHashSet<>(cluster.addresses());
         addresses.addAll(ReaderDirectories.listReaders(directory).values());
+        addresses.addAll(Predecessors.readAddresses(directory));
         return addresses;
     }
 

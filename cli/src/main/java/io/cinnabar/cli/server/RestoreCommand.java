@@ -179,6 +179,10 @@ public final class RestoreCommand extends FormatCommand {
         }
         if (formerDirectory != null) {
             Set<ReplicaAddress> formerAddresses = new FormerCluster(formerDirectory).listAddresses();
+            if (replicaId == 1) {
+                // A further restore from this directory must still find every former cluster.
+                Predecessors.writeAddresses(directory, formerAddresses);
+            }
             // A former replica that dials these meets the new certificates by itself.
             addresses.stream().map(ReplicaAddress::parse).forEach(formerAddresses::remove);
             Predecessors.writeAddresses(
