@@ -37,8 +37,9 @@ file away leaves the well-tested start on an empty disk. An exit would have need
 | Only a quorum of the own membership proves a fork | An empty replica that met an added voter first took its membership, in which the real voters were no quorum. It never rejoined. | A replica that started empty yields to any side that commits. After a restart in that state it needs an operator. |
 | The hello alone | With restores over existing files, 36 of 150 seeds crashed, hung or answered wrongly. The directory itself held both histories, and its metadata named one. | A start compares all metadata generations, the checkpoint and both ends of each log file. 300 of 300 seeds pass. The scan runs only for a copy with several generations, so neither a crash nor a clean copy pays for it. |
 | Refusing a forked peer entirely | The Spin model showed that the refused holder of the sales could no longer expose an abandoned block-level image by its counter. That image and a lagging replica elected a leader. | A forked voter with the later log time counts as a refusal. |
+| A disk that ends before the 1,024 kept terms counts as forked | A model-run test kept one replica down for 1,040 terms. It then completed no majority, and later moved its intact data away. | Missing terms are no conflict. An id's lowest bit says whether its leader had caught up since its start. Such terms begin no fork, and are dropped first. |
 
-The last rule costs availability in one case. If the abandoned history has the later log time, as after a wrong clock, its block-level image blocks the election of restarted replicas until
+The refusal by a later history costs availability in one case. If the abandoned history has the later log time, as after a wrong clock, its block-level image blocks the election of restarted replicas until
 an operator stops it. Log times never decide which data is discarded.
 
 ## Cost

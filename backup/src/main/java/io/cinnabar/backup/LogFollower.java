@@ -47,7 +47,7 @@ final class LogFollower {
         /** Returns whether the replica has another history than {@code last}, from whose index this page was read. */
         boolean contradictsEntry(LogEntry last) {
             return entries.isEmpty()
-                    ? lineage.contradicts(Lineages.fromEntry(last, last.term()))
+                    ? lineage.conflictsWith(Lineages.fromEntry(last, last.term()))
                     : !ArchiveLog.isSameEntry(
                             entries.getFirst(), new LogPoint(last.index(), last.term(), last.logTime(), 0));
         }

@@ -65,7 +65,7 @@ public final class CurrentLineage {
 
     /** Adds entries that the local log has committed. They override what peers have reported. */
     public synchronized void recordCommit(Lineage committed) {
-        lineage = (lineage.contradicts(committed) ? lineage.truncateAt(committed.end()) : lineage).merge(committed);
+        lineage = (lineage.conflictsWith(committed) ? lineage.truncateAt(committed.end()) : lineage).merge(committed);
         isPinned = isPinned && committed.end().index() < lineage.end().index();
     }
 

@@ -7,6 +7,7 @@ import io.cinnabar.consensus.RaftMessage.ReadIndexRequest;
 import io.cinnabar.consensus.RaftMessage.ReadIndexResponse;
 import io.cinnabar.consensus.RaftMessage.TimeoutNow;
 import io.cinnabar.protocol.admin.MembershipStatus.Phase;
+import io.cinnabar.protocol.wire.Lineage.TermStart;
 import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import java.util.ArrayDeque;
@@ -72,7 +73,11 @@ final class Leader implements RoleState {
         firstIndexOfTerm = append(
                 EntryType.MEMBERSHIP,
                 context.metadata.isLineageStored()
-                        ? ControlPayloads.encodeMembership(context.getMembership(), context.createUniqueId())
+                        ? ControlPayloads.encodeMembership(
+                                context.getMembership(),
+                                TermStart.createId(
+                                        context.createUniqueId(),
+                                        context.guard.getVotingState() == VotingState.CONFIRMED))
                         : ControlPayloads.encodeMembership(context.getMembership()));
     }
 

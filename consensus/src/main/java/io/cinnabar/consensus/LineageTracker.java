@@ -66,7 +66,7 @@ final class LineageTracker {
         checkedAdoptionCount = adoptionCount;
         Lineage committed = lineage.get();
         for (long index = log.getCommitIndex() + 1; index <= log.getLastIndex(); index++) {
-            if (committed.contradicts(describeEntry(index))) {
+            if (committed.conflictsWith(describeEntry(index))) {
                 log.truncateAfter(index - 1);
                 return true;
             }

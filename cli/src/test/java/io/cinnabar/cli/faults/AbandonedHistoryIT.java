@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.localcluster.ReplicaProcess;
 import io.cinnabar.protocol.inventory.BookingReference;
+import io.cinnabar.verification.faults.history.Findings;
+import io.cinnabar.verification.faults.history.Promise;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +14,14 @@ import org.junit.jupiter.api.Test;
 /** All replicas return to older copies, and one is then restored from the history that they have abandoned. */
 class AbandonedHistoryIT extends ClusterUnderLoad {
     private static final List<Integer> REPLICA_IDS = List.of(1, 2, 3);
+
+    /** The monitor sees both histories, which use the same terms and indexes. */
+    @Override
+    void assertViolations(List<Findings.Violation> violations) {
+        assertThat(violations)
+                .extracting(Findings.Violation::promise)
+                .isSubsetOf(Promise.ONE_LEADER_PER_TERM, Promise.EQUAL_DIGESTS);
+    }
 
     @Test
     void replicaMovesItsDataAwayAndRejoinsInTheSameProcess() throws IOException {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The identity of a committed log. After a forced vote or a rollback of all replicas, indexes and terms are used again,
@@ -20,7 +21,7 @@ import java.util.TreeMap;
 public record Lineage(List<TermStart> starts, Point end) {
     public static final Lineage EMPTY = new Lineage(List.of(), Point.ORIGIN);
 
-    /** Older terms are dropped. A history that ends before the remaining ones counts as a fork. */
+    /** Beyond it old terms are dropped, first those that cannot have begun a fork. */
     public static final int MAX_TERM_COUNT = 1024;
 
     public static final int MAX_ENCODED_BYTES = Integer.BYTES + MAX_TERM_COUNT * 5 * Long.BYTES + 3 * Long.BYTES;
@@ -55,9 +56,22 @@ public record Lineage(List<TermStart> starts, Point end) {
      * The first entry of a term.
      *
      * @param previousTerm the term of the entry before it
-     * @param termId drawn at random by the term's leader; 0 before cluster version 8
+     * @param termId drawn at random by the term's leader; 0 before cluster version 8. See {@link #createId}.
      */
     public record TermStart(Point point, long previousTerm, long termId) {
+        /**
+         * Returns an id whose lowest bit is {@code isContinuation}.
+         *
+         * @param isContinuation whether the leader has caught up since its start. A fork begins with one that has not.
+         */
+        public static long createId(long randomBits, boolean isContinuation) {
+            return (randomBits << 1) | (isContinuation ? 1 : 0);
+        }
+
+        boolean mayBeginFork() {
+            return (termId & 1) == 0;
+        }
+
         Point getPreviousPoint() {
             return new Point(point.index() - 1, previousTerm, Point.UNKNOWN_TIME);
         }
@@ -84,13 +98,8 @@ public record Lineage(List<TermStart> starts, Point end) {
         return new Lineage(List.of(start), start.point());
     }
 
-    /** Returns whether the histories of two replicas {@linkplain #contradicts differ}, or are too far apart to compare. */
-    public boolean conflictsWith(Lineage other) {
-        return isPrunedPast(other) || other.isPrunedPast(this) || contradicts(other);
-    }
-
     /** Returns whether neither history can be a prefix of the other. */
-    public boolean contradicts(Lineage other) {
+    public boolean conflictsWith(Lineage other) {
         if (!canContain(other.end)) {
             return true;
         }
@@ -100,12 +109,6 @@ public record Lineage(List<TermStart> starts, Point end) {
             }
         }
         return false;
-    }
-
-    private boolean isPrunedPast(Lineage other) {
-        return starts.size() == MAX_TERM_COUNT
-                && other.end.index() > 0
-                && other.end.index() < starts.get(0).point().index();
     }
 
     private boolean canContain(TermStart start) {
@@ -135,18 +138,28 @@ public record Lineage(List<TermStart> starts, Point end) {
      */
     public Lineage merge(Lineage other) {
         List<TermStart> merged = starts;
-        if (other.starts.stream().anyMatch(this::isNew)) {
+        if (other.starts.stream().anyMatch(start -> Collections.binarySearch(starts, start, BY_INDEX) < 0)) {
             NavigableMap<Long, TermStart> startsByIndex = new TreeMap<>();
             starts.forEach(start -> startsByIndex.put(start.point().index(), start));
             other.starts.forEach(start -> startsByIndex.put(start.point().index(), start));
-            merged = selectLast(List.copyOf(startsByIndex.values()), MAX_TERM_COUNT);
+            List<TermStart> pruned = pruneTerms(List.copyOf(startsByIndex.values()));
+            merged = pruned.equals(starts) ? starts : pruned;
         }
         return new Lineage(merged, other.end.index() > end.index() ? other.end : end);
     }
 
-    private boolean isNew(TermStart start) {
-        int index = Collections.binarySearch(starts, start, BY_INDEX);
-        return index < -1 || (index == -1 && starts.size() < MAX_TERM_COUNT);
+    /** Keeps the last half of the limit, and of the older terms first those that may have begun a fork, and the latest. */
+    private static List<TermStart> pruneTerms(List<TermStart> all) {
+        if (all.size() <= MAX_TERM_COUNT) {
+            return all;
+        }
+        int olderCount = all.size() - MAX_TERM_COUNT / 2;
+        Stream<TermStart> older = all.subList(0, olderCount).stream()
+                .sorted(Comparator.comparing(TermStart::mayBeginFork).thenComparing(BY_INDEX))
+                .skip(all.size() - MAX_TERM_COUNT)
+                .sorted(BY_INDEX);
+        return Stream.concat(older, all.subList(olderCount, all.size()).stream())
+                .toList();
     }
 
     /** Returns the history that ends at {@code point}, without the terms that follow or contradict that entry. */

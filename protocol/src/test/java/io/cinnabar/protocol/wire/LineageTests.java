@@ -17,6 +17,9 @@ class LineageTests {
     /** All entries have the same log time, so only the terms and their ids tell the logs apart. */
     private record Entry(long term, long termId) {}
 
+    /** The list index of the one term of the long log whose leader had just started. */
+    private static final int RESTART_INDEX = 3;
+
     private final Random random = new Random(1);
 
     @Test
@@ -27,8 +30,8 @@ class LineageTests {
             List<Entry> second = extendLog(common, /* mayContinueTerm= */ false);
             boolean isFork = first.size() > common.size() && second.size() > common.size();
 
-            assertThat(describeLog(first).contradicts(describeLog(second))).isEqualTo(isFork);
-            assertThat(describeLog(second).contradicts(describeLog(first))).isEqualTo(isFork);
+            assertThat(describeLog(first).conflictsWith(describeLog(second))).isEqualTo(isFork);
+            assertThat(describeLog(second).conflictsWith(describeLog(first))).isEqualTo(isFork);
         }
     }
 
@@ -46,14 +49,21 @@ class LineageTests {
     }
 
     @Test
-    void historyThatEndsBeforeTheKeptTermsConflictsUnlessItIsEmpty() {
+    void prunedLineageAcceptsEveryPrefixAndStillShowsAnOldFork() {
         List<Entry> log = createLongLog();
         Lineage pruned = describeLog(log);
+        List<Entry> abandoned = new ArrayList<>(log.subList(0, RESTART_INDEX));
+        abandoned.add(new Entry(RESTART_INDEX + 1, random.nextLong()));
 
         assertThat(pruned.starts()).hasSize(Lineage.MAX_TERM_COUNT);
-        assertThat(pruned.conflictsWith(describeLog(log.subList(0, 10)))).isTrue();
-        assertThat(pruned.conflictsWith(describeLog(log.subList(0, 11)))).isFalse();
-        assertThat(pruned.conflictsWith(Lineage.EMPTY)).isFalse();
+        for (int length = 0; length < 20; length++) {
+            Lineage prefix = describeLog(log.subList(0, length));
+            assertThat(pruned.conflictsWith(prefix)).isFalse();
+            assertThat(prefix.conflictsWith(pruned)).isFalse();
+            assertThat(prefix.merge(pruned)).isEqualTo(pruned);
+            assertThat(pruned.merge(prefix).starts()).isSameAs(pruned.starts());
+        }
+        assertThat(pruned.conflictsWith(describeLog(abandoned))).isTrue();
         assertThat(Lineage.decode(new ByteReader(pruned.encode(new ByteWriter()).finish())))
                 .isEqualTo(pruned);
     }
@@ -73,7 +83,7 @@ class LineageTests {
     private List<Entry> createLongLog() {
         List<Entry> log = new ArrayList<>();
         while (log.size() < Lineage.MAX_TERM_COUNT + 10) {
-            log.add(new Entry(log.size() + 1, random.nextLong()));
+            log.add(new Entry(log.size() + 1, TermStart.createId(random.nextLong(), log.size() != RESTART_INDEX)));
         }
         return log;
     }

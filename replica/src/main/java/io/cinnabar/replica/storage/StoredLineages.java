@@ -140,7 +140,7 @@ public final class StoredLineages {
         for (int index = 0; index < parts.size(); index++) {
             Part part = parts.get(index);
             for (Part other : parts.subList(0, index)) {
-                if (part.lineage().contradicts(other.lineage())) {
+                if (part.lineage().conflictsWith(other.lineage())) {
                     return "%s, but %s".formatted(other.describe(), part.describe());
                 }
             }

@@ -7,6 +7,7 @@ import io.cinnabar.backup.StoppedDirectories;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.MembershipStatus.Phase;
 import io.cinnabar.protocol.inventory.Command;
+import io.cinnabar.protocol.wire.Lineage;
 import io.cinnabar.storage.file.MemoryFileSystem;
 import io.cinnabar.storage.file.MemoryFileSystem.Image;
 import io.cinnabar.storage.file.MemoryFileSystem.RestoreMode;
@@ -142,6 +143,28 @@ class ForkScenarioTests {
             restored.getFirst().forceVoting();
             scenario.startAll();
             scenario.checkPurchased(purchase);
+        }
+    }
+
+    @Test
+    void intactReplicaThatMissedMoreTermsThanALineageHoldsCompletesAMajority() {
+        try (Scenario scenario = new Scenario(3, new TestProfile())) {
+            SimulatedMachine absent = scenario.listFollowers().getFirst();
+            scenario.runMillis(500);
+            absent.kill();
+            for (int count = 0; count < Lineage.MAX_TERM_COUNT + 10; count++) {
+                SimulatedMachine leader = scenario.getLeader();
+                SimulatedMachine successor =
+                        scenario.listOthers(List.of(absent, leader)).getFirst();
+                leader.administer(new AdminRequest(AdminRequest.Action.TRANSFER_LEADERSHIP, successor.getId()));
+                scenario.waitUntil(() -> successor.equals(scenario.cluster.findLeader()));
+                scenario.execute(successor, scenario.createPurchase(0));
+            }
+
+            scenario.getLeader().kill();
+            absent.start();
+
+            scenario.checkProgress();
         }
     }
 
