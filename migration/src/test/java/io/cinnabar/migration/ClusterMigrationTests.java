@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three replicas of release 0.1: the first two have a checkpoint and the whole log, and the third only half of the log. */
 class ClusterMigrationTests {
@@ -75,6 +76,15 @@ class ClusterMigrationTests {
         assertConverted(FormatVersion.CURRENT, 1, 3);
         assertThatThrownBy(() -> openStorage(2)).hasMessageContaining("cinnabar migrate");
         assertThat(convertDirectories(MIGRATION, 1, 3)).isZero();
+    }
+
+    /** Without that file, a replica answers 503 instead of 410 for earlier events while a peer is down. */
+    @Test
+    @ExpectedToFail(value = "a conversion does not call ChangeFeed.format", withExceptions = AssertionError.class)
+    void convertedDirectoryRecordsTheStartOfItsFeed() {
+        convertDirectories(MIGRATION, 1, 2, 3);
+
+        assertThat(getDisk(1).listFiles()).anyMatch(name -> name.startsWith("events-start-"));
     }
 
     @Test

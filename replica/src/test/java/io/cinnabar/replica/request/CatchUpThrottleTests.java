@@ -3,6 +3,7 @@ package io.cinnabar.replica.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatchUpThrottleTests {
     private static final int MILLISECOND = 1_000_000;
@@ -34,6 +35,20 @@ class CatchUpThrottleTests {
 
         assertThat(measureRate(4, 20, 50, true)).isGreaterThan(16);
         assertThat(measureRate(10, 20, 50, true)).isEqualTo(20);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the limit is 82% of the capacity, even below the normal rate",
+            withExceptions = AssertionError.class)
+    void backlogOfABurstShrinksWhileAPeerRecovers() {
+        int normalRate = 44;
+        int capacity = 50;
+        measureRate(20, normalRate, capacity, false);
+        measureRate(4, 2 * normalRate, capacity, true);
+
+        // Clients repeat their refused commands, so the offered rate stays high until their backlog is gone.
+        assertThat(measureRate(10, 2 * normalRate, capacity, true)).isGreaterThan(normalRate);
     }
 
     @Test

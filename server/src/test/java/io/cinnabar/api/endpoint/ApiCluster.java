@@ -23,6 +23,7 @@ import io.cinnabar.replica.storage.ReplicaStorage;
 import io.cinnabar.server.Server;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ServerConfiguration;
+import io.cinnabar.server.network.RawConnection;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.storage.metadata.DirectoryIdentity;
 import io.cinnabar.transport.security.PrivateFiles;
@@ -127,6 +128,12 @@ final class ApiCluster implements AutoCloseable {
 
     CinnabarClient connectBinary(String fileName) throws IOException {
         return CinnabarClient.connect(ClientSettings.load(directory.resolve(fileName)));
+    }
+
+    RawConnection openRawTlsConnection(int replicaId) throws IOException, GeneralSecurityException {
+        return new RawConnection(
+                loadTrust().getSocketFactory().createSocket(),
+                configuration.getAddress(replicaId).resolveClientAddress());
     }
 
     String readToken(String fileName) throws IOException {

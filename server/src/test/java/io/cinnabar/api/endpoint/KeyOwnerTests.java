@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A key belongs to its caller, and finds its first result after its scope has changed. */
@@ -109,6 +110,28 @@ class KeyOwnerTests {
 
         assertThat(sellAll(retailer, keys)).isEqualTo(receipts);
         assertThat(sell(retailer, foreignKey).get("id")).isNotEqualTo(foreignReceipt.get("id"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a live booking names the seller of a stored receipt",
+            withExceptions = AssertionError.class)
+    void aRetailerGetsNoReceiptOfAnotherTokensCancelledBooking() throws Exception {
+        startCluster(false, FormatVersion.CURRENT);
+        cluster.enableTls();
+        JsonNode foreignReceipt = sell(cluster.reissueToken("desk", Role.SELL), RANDOM_KEY);
+        try (CinnabarClient seller = cluster.connectBinary("client-desk.properties")) {
+            seller.submit(new Command.Cancel(BookingReference.parse(
+                            foreignReceipt.get("reference").asString())))
+                    .join()
+                    .getValue();
+        }
+
+        ApiClient.Reply reply =
+                cluster.reissueToken("shop", Role.RETAIL).send("POST", "/v1/bookings", SALE, RANDOM_KEY);
+
+        assertThat(reply.response().body())
+                .doesNotContain(foreignReceipt.get("id").asString());
     }
 
     @Test

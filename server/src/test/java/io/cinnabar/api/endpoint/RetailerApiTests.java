@@ -9,16 +9,23 @@ import io.cinnabar.client.CinnabarClient;
 import io.cinnabar.client.feed.EventFeed;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.client.named.TripSearch;
+import io.cinnabar.protocol.ByteReader;
+import io.cinnabar.protocol.ByteWriter;
 import io.cinnabar.protocol.Operation;
+import io.cinnabar.protocol.ResultCode;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.BookingScan;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
 import io.cinnabar.protocol.inventory.LegRange;
+import io.cinnabar.protocol.inventory.LineRequest;
 import io.cinnabar.protocol.inventory.Query;
 import io.cinnabar.protocol.inventory.Rejection.Cause;
+import io.cinnabar.protocol.wire.ClientHello;
+import io.cinnabar.protocol.wire.FrameType;
 import io.cinnabar.protocol.wire.Role;
+import io.cinnabar.server.network.RawConnection;
 import io.cinnabar.server.security.CredentialIssuer;
 import io.cinnabar.transport.security.RetailLimits;
 import java.io.IOException;
@@ -35,6 +42,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a retailer can see and change, over either protocol. */
@@ -234,6 +242,44 @@ class RetailerApiTests {
                 results.forEach(CompletableFuture::join);
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a cause is sent as its ordinal, whatever the client's release",
+            withExceptions = AssertionError.class)
+    void clientOfRelease020GetsNoCauseThatItCannotDecode() throws Exception {
+        issueToken("outdated", new RetailLimits(100_000, 1));
+        admin.loadDeparture("O1");
+        UUID id = UUID.randomUUID();
+        Command.Hold hold = new Command.Hold(
+                BookingId.from(id), List.of(new LineRequest.BestAvailable(new DepartureId("O1", DATE), 0, 2, 0, 2)));
+        ByteWriter envelope = new ByteWriter();
+        hold.encode(
+                envelope,
+                id.getMostSignificantBits(),
+                id.getLeastSignificantBits(),
+                System.currentTimeMillis() + 300_000);
+
+        Cause cause = null;
+        try (RawConnection connection = cluster.openRawTlsConnection(1)) {
+            ClientHello hello =
+                    new ClientHello(ClientHello.ANY_CLUSTER, cluster.readToken("client-outdated.properties"));
+            connection.sendFrame(FrameType.HELLO, ClientHello.ACCEPTS_LOAD, hello.encode());
+            connection.sendFrame(FrameType.COMMANDS, 1, envelope.finish());
+            RawConnection.Response response;
+            do {
+                response = connection.readFrame();
+            } while (response.type() == FrameType.WELCOME || response.type() == FrameType.LOAD);
+            if (response.type() == FrameType.RESULTS) {
+                ByteReader result = new ByteReader(response.payload());
+                result.skip(Long.BYTES + Integer.BYTES); // The log time, and the length of the only result.
+                ResultCode.read(result);
+                cause = hold.decodeResult(result).getRejection().cause();
+            }
+        }
+
+        assertThat(cause).isNotEqualTo(Cause.HOLD_LIMIT_EXCEEDED);
     }
 
     private static ApiClient issueToken(String name, RetailLimits limits) throws IOException {

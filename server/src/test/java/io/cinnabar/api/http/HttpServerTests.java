@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Connections and limits, with raw sockets and stub routes. */
 class HttpServerTests {
@@ -84,6 +85,21 @@ class HttpServerTests {
         for (int index = 0; index < 1000; index++) {
             assertThat(readResponse(socket)).endsWith("\r\n" + index);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the end of the input closes the channel", withExceptions = AssertionError.class)
+    void answersARequestThatAHalfCloseFollows() throws IOException {
+        startServer(10, LONG_TIMEOUT);
+        Socket socket = send("GET /delayed HTTP/1.1\r\n\r\n");
+        await().until(() -> handledCount.get() == 1);
+
+        socket.shutdownOutput();
+        // The server has one I/O thread, so it sees the end of the input before it answers a later connection.
+        readResponse(send("GET /names/a HTTP/1.1\r\n\r\n"));
+        delayedResponse.complete(createText("done"));
+
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).endsWith("done");
     }
 
     @Test

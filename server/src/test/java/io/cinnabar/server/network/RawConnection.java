@@ -16,9 +16,14 @@ import java.net.Socket;
 public final class RawConnection implements AutoCloseable {
     public record Response(FrameType type, int frameId, byte[] payload) {}
 
-    private final Socket socket = new Socket();
+    private final Socket socket;
 
     public RawConnection(InetSocketAddress address) throws IOException {
+        this(new Socket(), address);
+    }
+
+    public RawConnection(Socket socket, InetSocketAddress address) throws IOException {
+        this.socket = socket;
         socket.setSoTimeout(20_000);
         socket.setTcpNoDelay(true);
         socket.connect(address);

@@ -2,6 +2,7 @@ package io.cinnabar.timetable.gtfs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cinnabar.protocol.Bytes;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GtfsImportTests {
     private static final String MONDAY = "2026-02-16";
@@ -302,6 +304,22 @@ class GtfsImportTests {
                 .isEqualTo(expected);
         assertThatThrownBy(() -> read(feed.writeZip(directory, "one/", "two/"), MONDAY, MONDAY, null))
                 .hasMessageContaining("several feeds");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the JDK's ZipFile does not support Deflate64", withExceptions = AssertionError.class)
+    void readsAZipWithADeflate64Entry() throws IOException {
+        Path zipFile = feed.writeZip(directory, "");
+        byte[] bytes = Files.readAllBytes(zipFile);
+        String text = new String(bytes, StandardCharsets.ISO_8859_1);
+        // Deflate without a match of 258 bytes is valid Deflate64. The method field is 22 bytes before the name in the
+        // local header, and 36 in the central directory.
+        byte deflate64Method = 9;
+        bytes[text.indexOf("trips.txt") - 22] = deflate64Method;
+        bytes[text.lastIndexOf("trips.txt") - 36] = deflate64Method;
+        Files.write(zipFile, bytes);
+
+        assertThatCode(() -> read(zipFile, MONDAY, MONDAY, null)).doesNotThrowAnyException();
     }
 
     @Test
