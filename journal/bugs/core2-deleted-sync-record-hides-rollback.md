@@ -13,7 +13,7 @@ It took a program that emptied `runtime-directory`, as logind's `RemoveIPC` does
 |---|---|
 | Deleted while the replica runs | The 250 ms step that restores deleted files maps a new one, and renames it into place when it is complete. |
 | Deleted while it is stopped, or in its last 250 ms | The data directory has an empty file whose name is a checksum of the boot id and of the runtime directory's inode and birth time. The same checksum without a record is a copy. |
-| Another path | A start reads all records of its cluster and replica id. One for its own generation is taken over, so `mv` costs nothing. Any other makes it a copy. They are deleted after the first metadata is durable. |
+| Another path | A start reads all records of its cluster and replica id. One for its own generation is taken over, so `mv` costs nothing. Any other makes it a copy, unless its own record [is later](fixes-upgrade-distrusts-moved-directory.md). They are deleted after the first metadata is durable. |
 
 **Other options.**
 

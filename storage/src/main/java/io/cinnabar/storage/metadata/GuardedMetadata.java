@@ -6,6 +6,7 @@ import io.cinnabar.storage.log.OpenedLog;
 import io.cinnabar.storage.metadata.MetadataFile.Condition;
 import io.cinnabar.storage.metadata.MetadataFile.Generation;
 import io.cinnabar.storage.metadata.StoredMetadata.RunState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link MetadataFile} and its {@link SyncRecord} in step, and decides from both whether a restore happened. */
@@ -51,12 +52,18 @@ final class GuardedMetadata {
 
     /** Adopts the record of a directory that has moved, and describes why the records do not vouch for this one, if so. */
     private @Nullable String examineSyncRecords() {
-        for (SyncRecord sibling : syncRecord.readSiblings()) {
-            if (!sibling.isCurrent(opened.getNumber())) {
+        List<SyncRecord> siblings = syncRecord.readSiblings();
+        for (SyncRecord sibling : siblings) {
+            if (sibling.isCurrent(opened.getNumber())) {
+                syncRecord.adoptSibling(sibling, opened.getNumber());
+            }
+        }
+        for (SyncRecord sibling : siblings) {
+            // Release 0.3 leaves the records of former paths.
+            if (!sibling.isCurrent(opened.getNumber()) && !syncRecord.isLaterThan(sibling)) {
                 return "directory=%s has generation=%d, but this replica has synced generation=%d at another path of this machine"
                         .formatted(fileSystem.getDirectoryPath(), opened.getNumber(), sibling.getDurableGeneration());
             }
-            syncRecord.adoptSibling(sibling, opened.getNumber());
         }
         return syncRecord.getDurableGeneration() == 0 && runtimeDirectory.hadSameId()
                 ? "the sync record of directory=%s was deleted from the runtime directory, without a reboot"

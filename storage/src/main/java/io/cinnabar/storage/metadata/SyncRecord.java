@@ -52,6 +52,18 @@ final class SyncRecord {
         }
     }
 
+    /** Compares the logs first, since the generations start again in an empty directory. An absent record is never later. */
+    boolean isLaterThan(SyncRecord sibling) {
+        EntryId entry = getEntry();
+        EntryId siblingEntry = sibling.getEntry();
+        boolean areTermsKnown = entry.term() != EntryId.ANY_TERM && siblingEntry.term() != EntryId.ANY_TERM;
+        int order = areTermsKnown && entry.term() != siblingEntry.term()
+                ? Long.compare(entry.term(), siblingEntry.term())
+                : Long.compare(entry.index(), siblingEntry.index());
+        return getDurableGeneration() > 0
+                && (order > 0 || (order == 0 && getDurableGeneration() > sibling.getDurableGeneration()));
+    }
+
     long getDurableGeneration() {
         return memory.getWord(DURABLE_GENERATION_INDEX);
     }

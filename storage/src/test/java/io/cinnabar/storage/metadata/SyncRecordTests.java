@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An entry that is recorded and never appended stands for one that a volume snapshot lacks. */
 @EnabledOnOs(OS.LINUX)
@@ -104,6 +106,32 @@ class SyncRecordTests {
 
         assertCopyUntilNextMetadata("other", "at another path");
         assertCopyUntilNextMetadata("data", "at another path");
+    }
+
+    /** Release 0.3 leaves the record of a former path, whose generation is higher if the replica was rebuilt since. */
+    @ParameterizedTest
+    @CsvSource({"0, 1, INTACT", "1, 0, COPY"})
+    void leftoverRecordCountsOnlyIfItsLogIsLater(long leftoverIndex, long ownIndex, Condition expected)
+            throws IOException {
+        try (DataDirectory directory = startRun("data")) {
+            for (int writeCount = 0; writeCount < 5; writeCount++) {
+                directory.writeMetadata(new byte[] {1}, 0);
+            }
+            directory.recordSyncedEntry(leftoverIndex, leftoverIndex);
+        }
+        FileSystem records = new DiskFileSystem(runtimePath);
+        String leftoverName = records.listFiles().getFirst();
+        byte[] leftover = records.readFile(leftoverName);
+        deleteRecords();
+        DataDirectory.format(new DiskFileSystem(root.resolve("other")), IDENTITY);
+        try (DataDirectory directory = startRun("other")) {
+            directory.recordSyncedEntry(ownIndex, ownIndex);
+        }
+        Files.write(runtimePath.resolve(leftoverName), leftover);
+
+        try (DataDirectory directory = DataDirectory.open(files, IDENTITY)) {
+            assertThat(directory.getCondition()).isEqualTo(expected);
+        }
     }
 
     private void assertCopyUntilNextMetadata(String name, String expectedCause) {
