@@ -109,7 +109,7 @@ final class ClockCheck {
         return peerReachedTime;
     }
 
-    /** Returns whether a peer has run, without a jump of its wall clock, since log time was established. */
+    /** Returns whether a peer has run since log time was established. */
     boolean hasPeerBound() {
         return peerBoundOffset != UNBOUNDED;
     }

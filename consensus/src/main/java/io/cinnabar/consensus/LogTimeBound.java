@@ -12,6 +12,9 @@ import java.util.BitSet;
 final class LogTimeBound {
     static final long UNBOUNDED = Long.MAX_VALUE;
 
+    /** Bounds nothing either, but tells a new leader that the sender has run, so that there was no outage of all. */
+    private static final long LOOSE_BOUND = Long.MAX_VALUE / 2;
+
     private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
     private static final long MIN_HAND_OVER_DELAY_MILLIS = 2_000;
     private static final long MAX_HAND_OVER_DELAY_MILLIS = 16_000;
@@ -138,7 +141,7 @@ final class LogTimeBound {
                         request.requestMillis(),
                         context.getWallMillis(),
                         context.getExtrapolatedLogTime(),
-                        getMaxLogTime(),
+                        hasKnownEstablishedTime() ? Math.min(getMaxLogTime(), LOOSE_BOUND) : UNBOUNDED,
                         context.getRole() instanceof Leader leader ? leader.getClockState() : ClockState.UNKNOWN));
     }
 

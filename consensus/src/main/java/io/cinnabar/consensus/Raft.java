@@ -23,7 +23,6 @@ import io.cinnabar.storage.EntryType;
 import io.cinnabar.storage.LogEntry;
 import io.cinnabar.storage.LogPoint;
 import io.cinnabar.storage.SkipPoint;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -525,9 +524,14 @@ public final class Raft {
                 : context.timeBound.isLeaderUnsynchronized();
     }
 
-    /** Lets this process, whenever it leads, exceed the {@link StepLimit} for a time up to {@code validity} after {@code wallMillis}. */
-    public void confirmTime(long wallMillis, Duration validity) {
-        context.timeBound.stepLimit.confirmTime(wallMillis, validity);
+    /** Lets this process, whenever it leads, exceed the {@link StepLimit} for a step to about {@code wallMillis}. */
+    public void confirmTime(long wallMillis) {
+        context.timeBound.stepLimit.confirmTime(wallMillis);
+    }
+
+    /** Makes an outage count only from {@code wallMillis}, when an operator gave this replica older data. */
+    public void setRestoreTime(long wallMillis) {
+        context.timeBound.stepLimit.setRestoreTime(wallMillis);
     }
 
     /** Returns the last committed index in the local log. It may exceed {@link #getSyncedIndex}. */

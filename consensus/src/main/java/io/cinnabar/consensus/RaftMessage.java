@@ -119,7 +119,7 @@ public sealed interface RaftMessage {
      * Answers the {@link ClockRequest} with the same {@code incarnation} and {@code requestMillis}.
      *
      * @param minLogTime the last entry's log time, extrapolated with the sender's monotonic clock
-     * @param maxLogTime an upper bound on the correct log time, or {@link Long#MAX_VALUE}
+     * @param maxLogTime an upper bound on the correct log time, or {@link Long#MAX_VALUE} from a process that has known none
      */
     record ClockResponse(
             long term,

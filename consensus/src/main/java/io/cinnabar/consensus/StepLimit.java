@@ -11,7 +11,7 @@ public final class StepLimit {
     /** Applies while a process has run since log time was established, which leaves only a suspension. */
     public static final Duration WHILE_RUNNING = Duration.ofMinutes(15);
 
-    public static final Duration AFTER_OUTAGE = Duration.ofDays(2);
+    static final Duration AFTER_OUTAGE = Duration.ofDays(2);
 
     enum Verdict {
         ALLOWED,
@@ -21,25 +21,27 @@ public final class StepLimit {
     }
 
     private final LogTimeBound bound;
-    private long minConfirmedTime;
-    private long maxConfirmedTime;
+    private long confirmedTime;
+    private long restoreTime;
 
     StepLimit(LogTimeBound bound) {
         this.bound = bound;
     }
 
-    /** See {@link Raft#confirmTime}. The range has a lower end too, so that a mistyped year allows no other step. */
-    void confirmTime(long wallMillis, Duration validity) {
-        minConfirmedTime = wallMillis - WHILE_RUNNING.toMillis();
-        maxConfirmedTime = wallMillis + validity.toMillis();
+    /** See {@link Raft#confirmTime}. */
+    void confirmTime(long wallMillis) {
+        confirmedTime = wallMillis;
+    }
+
+    /** See {@link Raft#setRestoreTime}. */
+    void setRestoreTime(long wallMillis) {
+        restoreTime = wallMillis;
     }
 
     /** @param check null unless the leader is establishing log time */
     Verdict judgeStep(long logTime, long targetTime, @Nullable ClockCheck check) {
         long reachedTime = check == null ? logTime : Math.max(logTime, check.getPeerReachedTime());
-        long excessMillis = targetTime - reachedTime;
-        if (excessMillis <= WHILE_RUNNING.toMillis()
-                || (targetTime >= minConfirmedTime && targetTime <= maxConfirmedTime)) {
+        if (isWithinLimit(targetTime, reachedTime, confirmedTime, WHILE_RUNNING)) {
             return Verdict.ALLOWED;
         }
         if (check == null || bound.hasKnownEstablishedTime() || check.hasPeerBound()) {
@@ -48,6 +50,11 @@ public final class StepLimit {
         if (check.isAwaitingResponse()) {
             return Verdict.PENDING;
         }
-        return excessMillis <= AFTER_OUTAGE.toMillis() ? Verdict.ALLOWED : Verdict.WITHHELD;
+        return isWithinLimit(targetTime, reachedTime, restoreTime, AFTER_OUTAGE) ? Verdict.ALLOWED : Verdict.WITHHELD;
+    }
+
+    /** An operator's time counts in both directions, so that a mistyped year allows no other step. */
+    private static boolean isWithinLimit(long targetTime, long reachedTime, long operatorTime, Duration limit) {
+        return Math.min(targetTime - reachedTime, Math.abs(targetTime - operatorTime)) <= limit.toMillis();
     }
 }

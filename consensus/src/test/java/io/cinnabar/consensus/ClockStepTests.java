@@ -87,6 +87,35 @@ class ClockStepTests {
     }
 
     @Test
+    void restartedLeaderWithholdsAStepThatItsRunningPeersHaveSeen() {
+        TestCluster cluster = startCluster(3);
+        TestReplica restarted = cluster.getOthers(List.of(cluster.getLeader())).getLast();
+        cluster.getOthers(List.of(restarted)).forEach(replica -> replica.wallOffsetMillis = DAY_MILLIS);
+        cluster.run(1_000);
+        cluster.restart(restarted);
+        cluster.run(1_000);
+
+        cluster.getLeader().raft.transferLeadership(restarted.id);
+        cluster.runUntil(() -> cluster.getLeader() == restarted);
+
+        assertRefusal(cluster);
+    }
+
+    @Test
+    void restoreTimeAllowsTheFirstStepAndNoneWhileTheClusterRuns() {
+        TestCluster cluster = startCluster(3);
+        cluster.replicas.forEach(cluster::restart);
+        cluster.nowMillis += 30 * DAY_MILLIS;
+        long restoreTime = TestCluster.START_WALL_MILLIS + cluster.nowMillis - HOUR_MILLIS;
+        cluster.replicas.forEach(replica -> replica.raft.setRestoreTime(restoreTime));
+        assertNextCommandTime(cluster, 0);
+
+        cluster.replicas.forEach(replica -> replica.wallOffsetMillis = DAY_MILLIS);
+
+        assertRefusal(cluster);
+    }
+
+    @Test
     void monotonicClockOfARunningReplicaExplainsALongOutageOfTheOthers() {
         TestCluster cluster = startCluster(3);
         TestReplica survivor = cluster.getOthers(List.of(cluster.getLeader())).getLast();
@@ -172,7 +201,7 @@ class ClockStepTests {
 
     private static void confirmTime(TestCluster cluster, long errorMillis) {
         long wallMillis = TestCluster.START_WALL_MILLIS + cluster.nowMillis + errorMillis;
-        cluster.getLeader().raft.confirmTime(wallMillis, StepLimit.WHILE_RUNNING);
+        cluster.getLeader().raft.confirmTime(wallMillis);
     }
 
     private static void assertRefusal(TestCluster cluster) {

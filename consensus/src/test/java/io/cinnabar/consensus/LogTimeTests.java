@@ -139,7 +139,7 @@ class LogTimeTests {
         TestCluster cluster = new TestCluster(replicaCount);
         List<TestReplica> followers = cluster.getOthers(List.of(cluster.waitUntilStable()));
         cluster.jitterMillis = delayMillis / 2;
-        cluster.getLeader().raft.confirmTime(TestCluster.START_WALL_MILLIS + HOUR_MILLIS, StepLimit.WHILE_RUNNING);
+        cluster.getLeader().raft.confirmTime(TestCluster.START_WALL_MILLIS + HOUR_MILLIS);
 
         followers.subList(0, replicaCount / 2 + 1).forEach(follower -> follower.wallOffsetMillis = HOUR_MILLIS);
         cluster.run(300 + 3 * delayMillis);

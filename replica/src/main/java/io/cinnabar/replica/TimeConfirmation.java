@@ -1,15 +1,14 @@
 package io.cinnabar.replica;
 
 import io.cinnabar.consensus.Raft;
-import io.cinnabar.consensus.StepLimit;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.storage.file.FileSystem;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Passes an operator's confirmation of the time to {@link Raft#confirmTime}. It is an admin request, or the empty file
- * {@code time-confirmed-MILLIS} of a command that gives old data to a stopped replica. The file can stay: it allows only
- * a step to about its time, which log time then passes.
+ * {@code time-confirmed-MILLIS} of a command that gives old data to a stopped replica. The file can stay: it only
+ * {@linkplain Raft#setRestoreTime shortens the outage} before its time, which log time then passes.
  */
 public final class TimeConfirmation {
     private static final String NAME_PREFIX = "time-confirmed-";
@@ -29,10 +28,9 @@ public final class TimeConfirmation {
                 .filter(TimeConfirmation::isFileName)
                 .mapToLong(name -> Long.parseLong(name.substring(NAME_PREFIX.length())))
                 .max()
-                .ifPresent(wallMillis -> raft.confirmTime(wallMillis, StepLimit.AFTER_OUTAGE));
+                .ifPresent(raft::setRestoreTime);
         registry.registerAdminAction(
-                AdminRequest.Action.CONFIRM_TIME,
-                minutes -> raft.confirmTime(TimeUnit.MINUTES.toMillis(minutes), StepLimit.WHILE_RUNNING));
+                AdminRequest.Action.CONFIRM_TIME, minutes -> raft.confirmTime(TimeUnit.MINUTES.toMillis(minutes)));
     }
 
     private static boolean isFileName(String name) {

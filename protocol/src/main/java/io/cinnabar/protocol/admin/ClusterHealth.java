@@ -22,6 +22,9 @@ public record ClusterHealth(
         int completeCount,
         int failureTolerance,
         List<String> warnings) {
+    /** Ends the warning of a replica whose wall clock is far behind log time. One such clock is harmless. */
+    public static final String LOG_TIME_AHEAD_ADVICE =
+            "If that is right, log time is ahead: see \"Wrong clocks\" in docs/operations.md.";
 
     /** {@code statuses} are of those among the {@code listedCount} members that answered. */
     public static ClusterHealth evaluate(Collection<ReplicaStatus> statuses, int listedCount, Instant now) {
@@ -86,16 +89,26 @@ public record ClusterHealth(
         statuses.stream()
                 .sorted(Comparator.comparingInt(ReplicaStatus::replicaId))
                 .forEach(status -> warnings.addAll(listWarnings(status, membership, sales, now)));
+        String summary = formatSummary(sales, statuses.size(), replicaCount);
+        boolean isLogTimeAhead = sales == SalesState.RUNNING
+                && membership.isQuorum(listIds(statuses, ClusterHealth::isBehindLogTime)::contains);
+        if (isLogTimeAhead) {
+            summary = "Log time is ahead of most wall clocks, so sales may close and timed keys expire early.";
+        } else if (sales == SalesState.RUNNING && fullPartitionCount > 0) {
+            summary = "Sales are running, except on the departures of full partitions.";
+        }
         return new ClusterHealth(
-                sales,
-                sales == SalesState.RUNNING && fullPartitionCount > 0
-                        ? "Sales are running, except on the departures of full partitions."
-                        : formatSummary(sales, statuses.size(), replicaCount),
+                isLogTimeAhead ? SalesState.CLOCK_UNSYNCHRONIZED : sales,
+                summary,
                 votingIds.size(),
                 listIds(statuses, status -> status.health().isComplete()).size(),
                 // Commits prove that a majority votes, even if the observer does not reach it.
                 sales.isOperational() ? Math.max(spareCount, 0) : spareCount,
                 List.copyOf(warnings));
+    }
+
+    private static boolean isBehindLogTime(ReplicaStatus status) {
+        return status.health().warnings().stream().anyMatch(warning -> warning.endsWith(LOG_TIME_AHEAD_ADVICE));
     }
 
     private static String formatSummary(SalesState sales, int answerCount, int replicaCount) {

@@ -8,6 +8,7 @@ import io.cinnabar.engine.Engine;
 import io.cinnabar.protocol.Refusal;
 import io.cinnabar.protocol.SoftwareVersion;
 import io.cinnabar.protocol.VersionRange;
+import io.cinnabar.protocol.admin.ClusterHealth;
 import io.cinnabar.protocol.admin.ReplicaHealth;
 import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.replica.RaftEffects;
@@ -133,7 +134,7 @@ public final class HealthMonitor {
         long maxOffsetMillis = StepLimit.WHILE_RUNNING.toMillis();
         String advice;
         if (logTime - wallMillis > maxOffsetMillis) {
-            advice = "If that is right, log time is ahead: see \"Wrong clocks\" in docs/operations.md.";
+            advice = ClusterHealth.LOG_TIME_AHEAD_ADVICE;
         } else if (requests.getRefusal() != Refusal.CLOCK_UNSYNCHRONIZED) {
             return null;
         } else if (wallMillis - logTime > maxOffsetMillis) {
@@ -152,9 +153,7 @@ public final class HealthMonitor {
             return SalesState.CERTIFICATE_EXPIRED;
         } else if (refusal == Refusal.NO_LEADER) {
             return SalesState.NO_LEADER;
-        } else if (refusal == Refusal.CLOCK_UNSYNCHRONIZED
-                || logTime - wallClock.getAsLong() > StepLimit.AFTER_OUTAGE.toMillis()) {
-            // So far ahead, requests are executed, but every timed key has expired and sales close days early.
+        } else if (refusal == Refusal.CLOCK_UNSYNCHRONIZED) {
             return SalesState.CLOCK_UNSYNCHRONIZED;
         } else if (refusal == Refusal.DRAINING) {
             return SalesState.DRAINING;
