@@ -6,10 +6,10 @@
 
 **Cause.** `CLOSED` with `removedFromTimetable` meant both "withdrawn and closed" and "reopened and closed".
 
-**Fix.** From version 8, closing a reopened departure moves that mark from its state into a flag of its header, and opening it moves the mark back. Meanwhile it is an ordinary closed departure for every reader.
+**Fix.** From version 8, closing a reopened departure clears that mark, so it is an ordinary closed departure. [Keeping the mark in a hidden flag](fixes-closed-reopening-survives-import.md) failed.
 
 **Options.** A flag in `DepartureState` would let an import keep it, but the clients of 0.3.0 refuse unknown flags, and with them the whole list of departures.
 
 **Test.** `MoveReportTests.reopenedTrainTakesPassengersWhileItsSalesAreClosed`, and the naive model.
 
-**Cost.** An import that lacks the train and runs while it is closed withdraws it, as it does any closed departure.
+**Cost.** An import that lacks the train withdraws it again, also after a further `open-sales`.

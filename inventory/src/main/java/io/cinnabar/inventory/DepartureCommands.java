@@ -62,8 +62,7 @@ final class DepartureCommands {
             return Cause.DEPARTURE_CHANGED;
         }
         int hash = computeRequestedHash();
-        boolean keepsStatus = header.exists() && request.importRecord != null && request.keepsStatus;
-        DepartureState state = old != null && keepsStatus
+        DepartureState state = old != null && header.exists() && request.importRecord != null && request.keepsStatus
                 ? new DepartureState(
                         old.status(),
                         hash,
@@ -82,13 +81,9 @@ final class DepartureCommands {
                         false,
                         old == null ? 0 : old.delayMinutes(),
                         old == null ? Cancellation.NONE : old.cancellation());
-        Cause cause = header.exists() && hasRequestedDefinition(header)
+        return header.exists() && hasRequestedDefinition(header)
                 ? storeStatus(state, result)
                 : storeDefinition(state, result);
-        if (cause == null && !keepsStatus) {
-            header.setClosedAfterReopening(false);
-        }
-        return cause;
     }
 
     @Nullable
@@ -144,14 +139,8 @@ final class DepartureCommands {
             return Cause.SALES_CLOSED;
         }
         DepartureState state = header.decodeState();
-        if (open && header.isClosedAfterReopening()) {
-            header.setClosedAfterReopening(false);
-            state = state.withRemovedFromTimetable(true);
-        } else if (!open
-                && state.status() == Status.OPEN
-                && state.removedFromTimetable()
-                && departures.getRules().storesReopening()) {
-            header.setClosedAfterReopening(true);
+        if (!open && state.status() == Status.OPEN && departures.getRules().keepsReopenedWhenClosed()) {
+            // A closed departure that is removed from the timetable would count as withdrawn, and take no moves.
             state = state.withRemovedFromTimetable(false);
         }
         return storeStatus(state.withStatus(open ? Status.OPEN : Status.CLOSED), result);

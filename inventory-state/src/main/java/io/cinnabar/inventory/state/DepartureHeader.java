@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  *  82  u8   coach count
  *  83  u8   class count
  *  84  u8   the columns of the seat matrix
- *  85  u8   whether the departure is cancelled, whether any stop is, whether it has quotas and a layout,
- *           and whether it was closed after a reopening
+ *  85  u8   whether the departure is cancelled, whether any stop is, and whether it has quotas and a layout
  *  86  u16  blocked seat count
  *  88  i32  definition hash
  *  92  i32  the {@link DefinitionBlock}, or 0 if the segment has only a history
@@ -61,7 +60,6 @@ public final class DepartureHeader {
     private static final int CANCELLATION_FLAGS = WHOLE_CANCELLATION_FLAG | STOP_CANCELLATION_FLAG;
     private static final int QUOTAS_FLAG = 4;
     private static final int LAYOUT_FLAG = 8;
-    private static final int CLOSED_AFTER_REOPENING_FLAG = 16;
     private static final Status[] STATUSES = Status.values();
 
     private final StoredDeparture departure;
@@ -212,20 +210,6 @@ public final class DepartureHeader {
     /** Returns whether a coach has seat properties or compartments. */
     public boolean hasLayout() {
         return (getCount(counts, FLAGS_BYTE_INDEX) & LAYOUT_FLAG) != 0;
-    }
-
-    /**
-     * Returns whether an operator reopened it after a withdrawal, and then closed it. Its state is then not
-     * {@link DepartureState#removedFromTimetable}, which would mean that it is withdrawn.
-     */
-    public boolean isClosedAfterReopening() {
-        return (getCount(counts, FLAGS_BYTE_INDEX) & CLOSED_AFTER_REOPENING_FLAG) != 0;
-    }
-
-    public void setClosedAfterReopening(boolean isSet) {
-        if (isSet != isClosedAfterReopening()) {
-            writeFlags(CLOSED_AFTER_REOPENING_FLAG, isSet ? CLOSED_AFTER_REOPENING_FLAG : 0);
-        }
     }
 
     void setHasQuotas(boolean hasQuotas) {

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * @param countsQuotasAsContent an import's condition that a departure is empty also fails if it has quotas
  * @param rejectsGainedRestrictions a new definition cannot give a booked seat a restricted property
  * @param storesBoughtSeatCounts a line that a move gives a larger compartment stores the seat count that was requested
- * @param storesReopening closing the sales of a reopened departure does not withdraw it again
+ * @param keepsReopenedWhenClosed closing the sales of a reopened departure does not withdraw it again
  * @param hasStopTimes stop times and delays decide when sales close and a departure retires
  * @param hasDepartureStates a departure stores its whole state, and stays listed after an operator retires it
  * @param hasBookingHistory departures keep the used ids and forwards of bookings that ended or moved
@@ -42,7 +42,7 @@ public record Rules(
         boolean countsQuotasAsContent,
         boolean rejectsGainedRestrictions,
         boolean storesBoughtSeatCounts,
-        boolean storesReopening,
+        boolean keepsReopenedWhenClosed,
         boolean hasStopTimes,
         boolean hasDepartureStates,
         boolean hasBookingHistory,
@@ -84,7 +84,7 @@ public record Rules(
                 /* countsQuotasAsContent= */ version >= FormatVersion.V8,
                 /* rejectsGainedRestrictions= */ version >= FormatVersion.V8,
                 /* storesBoughtSeatCounts= */ version >= FormatVersion.V8,
-                /* storesReopening= */ version >= FormatVersion.V8,
+                /* keepsReopenedWhenClosed= */ version >= FormatVersion.V8,
                 /* hasStopTimes= */ version >= FormatVersion.V3,
                 /* hasDepartureStates= */ version >= FormatVersion.V3,
                 /* hasBookingHistory= */ version >= FormatVersion.V3,

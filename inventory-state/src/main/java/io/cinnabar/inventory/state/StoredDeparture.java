@@ -148,13 +148,11 @@ public final class StoredDeparture {
 
     public void writeDefinition(DepartureDefinition definition, DepartureState state, byte[] importRecord) {
         SortedMap<Integer, Quota> keptQuotas = exists() ? quotas.readQuotas() : Collections.emptySortedMap();
-        boolean isClosedAfterReopening = exists() && header.isClosedAfterReopening();
         byte[] layoutBytes = StoredLayout.encode(definition);
         replaceRoot(DepartureHeader.getRootBytes(definition) + layoutBytes.length);
         image.putLong(root + RootLayout.RETIRED_TIME_OFFSET, 0);
         header.writeGeometry(definition);
         header.writeState(definition, state, importRecord);
-        header.setClosedAfterReopening(isClosedAfterReopening);
         layout.write(layoutBytes);
         if (!keptQuotas.isEmpty()) {
             quotas.writeQuotas(keptQuotas, definition.getClasses());

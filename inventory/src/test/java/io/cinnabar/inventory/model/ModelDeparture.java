@@ -53,7 +53,6 @@ final class ModelDeparture {
     byte[] importRecord = new byte[0];
     int importedHash;
     boolean isRemovedFromTimetable;
-    boolean isClosedAfterReopening;
     int delayMinutes;
     boolean isCancelled;
     Set<Integer> cancelledStops = new HashSet<>();

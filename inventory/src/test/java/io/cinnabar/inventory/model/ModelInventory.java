@@ -653,7 +653,6 @@ final class ModelInventory {
         departure.origin = Origin.IMPORT;
         departure.importedHash = command.definition().computeHash();
         departure.isRemovedFromTimetable = false;
-        departure.isClosedAfterReopening = false;
         return departure.status == Status.WITHDRAWN ? setStatus(departure, Status.OPEN) : change;
     }
 
@@ -667,11 +666,8 @@ final class ModelInventory {
     private Change setSalesOpen(ModelDeparture departure, boolean isOpen) {
         rejectIf(isOpen && departure.isCancelled, Cause.DEPARTURE_CANCELLED);
         rejectIf(isOpen && departure.isPastCloseTime(now), Cause.SALES_CLOSED);
-        if (isOpen
-                ? departure.isClosedAfterReopening
-                : departure.status == Status.OPEN && departure.isRemovedFromTimetable) {
-            departure.isRemovedFromTimetable = isOpen;
-            departure.isClosedAfterReopening = !isOpen;
+        if (!isOpen && departure.status == Status.OPEN) {
+            departure.isRemovedFromTimetable = false;
         }
         return setStatus(departure, isOpen ? Status.OPEN : Status.CLOSED);
     }

@@ -13,7 +13,7 @@ import io.cinnabar.protocol.Varints;
  * @param importSource the name that the last import gave its timetable; empty if there was none
  * @param importedHash the definition hash that the last import loaded; {@link DepartureDefinition#ANY_HASH} if none
  * @param removedFromTimetable whether an import has withdrawn the departure since the last one loaded it. With
- *     {@link Status#OPEN}, an operator has reopened it. From format version 8, it is false while such a departure is closed.
+ *     {@link Status#OPEN}, an operator has reopened it. From format version 8, closing such a departure clears it.
  * @param delayMinutes see {@link Command.SetDelay}
  */
 public record DepartureState(

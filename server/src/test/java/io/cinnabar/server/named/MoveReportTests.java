@@ -82,7 +82,6 @@ class MoveReportTests extends NamedInventoryTestBase {
     void reopenedTrainTakesPassengersWhileItsSalesAreClosed() {
         operate(new Command.WithdrawDeparture(TARGET, readTargetState()));
         operate(new Command.SetSalesOpen(TARGET, true));
-        DepartureState reopened = readTargetState();
         operate(new Command.SetSalesOpen(TARGET, false));
         buy(createLine("1"));
         operate(new Command.SetCancelled(SOURCE, true));
@@ -90,7 +89,7 @@ class MoveReportTests extends NamedInventoryTestBase {
         assertThat(movePassengers(true).moved()).hasSize(1);
         assertThat(movePassengers(false).moved()).hasSize(1);
         operate(new Command.SetSalesOpen(TARGET, true));
-        assertThat(readTargetState()).isEqualTo(reopened);
+        assertThat(readTargetState().status()).isEqualTo(DepartureState.Status.OPEN);
     }
 
     @Test

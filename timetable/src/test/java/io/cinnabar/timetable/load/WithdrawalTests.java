@@ -6,6 +6,7 @@ import static io.cinnabar.timetable.load.ImportHarness.DEFAULTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.timetable.gtfs.DateRange;
 import io.cinnabar.timetable.load.Difference.Kind;
 import io.cinnabar.timetable.load.LoadOptions.Policy;
@@ -26,6 +27,20 @@ class WithdrawalTests extends ImportTestBase {
         assertOnSale("1 AB 08:00");
         assertThat(describe(load(FIRST, SECOND), Kind.CHANGED)).contains("2: in the feed again");
         assertSold("2", "C", "D");
+    }
+
+    @Test
+    void aReopeningEndsWhenTheFeedHasTheTrainAgainWhileItIsClosed() {
+        load(FIRST, SECOND);
+        load(CLOSE_WITHDRAWN, FIRST);
+        harness.execute(new Command.SetSalesOpen(createId("2"), true)).getValue();
+        harness.execute(new Command.SetSalesOpen(createId("2"), false)).getValue();
+        load(FIRST, SECOND);
+        harness.execute(new Command.SetSalesOpen(createId("2"), true)).getValue();
+
+        load(CLOSE_WITHDRAWN, FIRST);
+
+        assertOnSale("1 AB 08:00");
     }
 
     @Test
