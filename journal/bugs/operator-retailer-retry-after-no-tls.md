@@ -12,5 +12,5 @@
 
 **Test.** `KeyOwnerTests`.
 
-**Cost.** With such a token a random UUID takes one more log entry and round trip, as named keys already did; for a retailer also a read. Not measured. There, a retailer that knows another's UUID and its exact request gets the receipt once that booking has ended.
-A key from before TLS has no owner, so an equal request under it gets that result from any token, now also from a retailer's.
+**Cost.** With such a token a random UUID takes one more log entry and round trip, as named keys already did; for a retailer also a read. Not measured.
+It first gave retailers receipts of other sellers: see [fixes-retailer-reads-plain-key](fixes-retailer-reads-plain-key.md).

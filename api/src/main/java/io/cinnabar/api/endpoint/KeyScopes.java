@@ -50,9 +50,12 @@ record KeyScopes(ScopedId current, List<ScopedId> formerSpellings, List<ScopedId
         boolean hasFormerScopes = hasFormerTokens || TokenFormat.hasFormerScopes(token);
         List<ScopedId> formerScopes = new ArrayList<>();
         if (hasFormerScopes && !scope.isEmpty()) {
-            // A retailer's own ids are apart from all others, so it looks under its name alone.
-            Stream.concat(Stream.of(key.getCanonicalSpelling()), key.listFormerSpellings().stream())
-                    .forEach(spelling -> formerScopes.add(createId(key, SHARED_SCOPE, spelling, name)));
+            // A record in the shared scope has no owner, so a retailer may look only under a key that it cannot guess.
+            if (!isRetailer || key.isRandomUuid()) {
+                // A retailer's own ids are apart from all others, so it looks under its name alone.
+                Stream.concat(Stream.of(key.getCanonicalSpelling()), key.listFormerSpellings().stream())
+                        .forEach(spelling -> formerScopes.add(createId(key, SHARED_SCOPE, spelling, name)));
+            }
         } else if (hasFormerScopes && !name.isEmpty() && name.length() <= TokenEntry.MAX_RETAILER_NAME_LENGTH) {
             formerScopes.add(createId(key, owner, key.getCanonicalSpelling(), CallerNames.formatRetailer(name, 0)));
         }

@@ -5,16 +5,19 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.cinnabar.api.endpoint.IdempotencyKeys.KeyedCall;
 import io.cinnabar.api.endpoint.KeyScopes.ScopedId;
+import io.cinnabar.api.http.Problem;
 import io.cinnabar.api.http.ProblemException;
 import io.cinnabar.api.http.ProblemType;
 import io.cinnabar.api.http.Response;
 import io.cinnabar.client.named.NamedInventory;
+import io.cinnabar.client.named.NamedRejection;
 import io.cinnabar.client.named.OperationSubmitter;
 import io.cinnabar.protocol.CallerNames;
 import io.cinnabar.protocol.inventory.BookingId;
 import io.cinnabar.protocol.inventory.BookingReference;
 import io.cinnabar.protocol.inventory.Command;
 import io.cinnabar.protocol.inventory.DepartureId;
+import io.cinnabar.protocol.inventory.Rejection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,15 +84,37 @@ final class KeyedRequest {
 
     private CompletableFuture<Response> runInFormerScope(
             ScopedId formerId, Supplier<CompletableFuture<Response>> otherwise) {
-        // The record may be another application's, so one in the caller's own scope takes precedence.
-        Supplier<CompletableFuture<Response>> lookup = () -> runIfRecorded(
-                formerId,
-                response -> runIfUsed(scopes.current(), booking.get().saleDepartures(), () -> response),
-                otherwise);
-        return formerId.isDerived() || !isRetailer()
-                ? lookup.get()
-                : findOwnership(formerId, BookingId.from(formerId.requestId()))
-                        .thenCompose(ownership -> ownership == Ownership.FOREIGN ? otherwise.get() : lookup.get());
+        if (!isRetailer()) {
+            return runIfRecorded(formerId, response -> preferCurrentScope(() -> response), otherwise);
+        }
+        return findOwnership(formerId, BookingId.from(formerId.requestId()))
+                .thenCompose(ownership -> ownership == Ownership.FOREIGN
+                        ? otherwise.get()
+                        : runIfRecorded(
+                                formerId,
+                                response -> preferCurrentScope(() -> requireOwnBooking(formerId, response, otherwise)),
+                                otherwise));
+    }
+
+    /** The record behind {@code formerResponse} may be another application's, so one in the caller's own scope takes precedence. */
+    private CompletableFuture<Response> preferCurrentScope(Supplier<CompletableFuture<Response>> formerResponse) {
+        return runIfUsed(scopes.current(), booking.get().saleDepartures(), formerResponse);
+    }
+
+    /** Only a booking that still exists names its seller, so a retailer gets no receipt of one that has ended. */
+    private CompletableFuture<Response> requireOwnBooking(
+            ScopedId formerId,
+            CompletableFuture<Response> formerResponse,
+            Supplier<CompletableFuture<Response>> otherwise) {
+        // The booking is read again, because a concurrent attempt may have created or ended it before the lookup.
+        return formerResponse.thenCompose(response -> findOwnership(formerId, BookingId.from(formerId.requestId()))
+                .thenCompose(ownership -> switch (ownership) {
+                    case OWN -> completedFuture(response);
+                    case FOREIGN -> otherwise.get();
+                    case ABSENT ->
+                        failedFuture(new ProblemException(Problem.from(NamedRejection.from(
+                                new Rejection(Rejection.Cause.BOOKING_ENDED, Rejection.NO_LINE, null, 0)))));
+                }));
     }
 
     /** Passes the response under {@code formerId} to {@code onRecorded}, if the state has a record of this request there. */

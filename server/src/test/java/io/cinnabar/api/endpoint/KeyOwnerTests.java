@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A key belongs to its caller, and finds its first result after its scope has changed. */
@@ -100,8 +99,22 @@ class KeyOwnerTests {
     }
 
     @Test
+    void aRetailersNamedKeyGetsNoReceiptFromBeforeTls() throws Exception {
+        List<String> keys = List.of("order-1", createTimedKey());
+        List<JsonNode> foreignReceipts = sellAll(startCluster(false, FormatVersion.CURRENT), keys);
+        cluster.enableTls();
+        ApiClient retailer = cluster.reissueToken("shop", Role.RETAIL);
+
+        List<JsonNode> receipts = sellAll(retailer, keys);
+
+        assertThat(receipts).doesNotContainAnyElementsOf(foreignReceipts);
+        assertThat(sellAll(retailer, keys)).isEqualTo(receipts);
+        assertThat(sellAll(cluster.reissueToken("desk", Role.SELL), keys)).isEqualTo(foreignReceipts);
+    }
+
+    @Test
     void aRetailerFindsItsResultsFromBeforeTlsButNoneOfAnotherToken() throws Exception {
-        List<String> keys = List.of("order-1", createTimedKey(), RANDOM_KEY);
+        List<String> keys = List.of(RANDOM_KEY);
         List<JsonNode> receipts = sellAll(startCluster(false, FormatVersion.CURRENT), keys);
         cluster.enableTls();
         String foreignKey = UUID.randomUUID().toString();
@@ -113,9 +126,6 @@ class KeyOwnerTests {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a live booking names the seller of a stored receipt",
-            withExceptions = AssertionError.class)
     void aRetailerGetsNoReceiptOfAnotherTokensCancelledBooking() throws Exception {
         startCluster(false, FormatVersion.CURRENT);
         cluster.enableTls();
@@ -132,6 +142,7 @@ class KeyOwnerTests {
 
         assertThat(reply.response().body())
                 .doesNotContain(foreignReceipt.get("id").asString());
+        reply.expectProblem(410, "booking-ended");
     }
 
     @Test
