@@ -12,4 +12,4 @@
 
 **Test.** `RequestRateLimiterTests`, `RetailerApiTests.aFrameAboveTheBurstIsAnsweredInParts`.
 
-**Cost.** A client of 0.3.0 fails the commands of a frame beyond the rate, as not applied. `submitTogether` of more reads than the rate times out.
+**Cost.** It first broke frames that a client cannot split: see [fixes-old-client-burst-fails](fixes-old-client-burst-fails.md).

@@ -244,7 +244,10 @@ final class ClientDriver implements Network {
         }
 
         private void writeHello(ClientHello hello) {
-            writeFrame(FrameType.HELLO, ClientHello.ACCEPTS_LOAD | ClientHello.ACCEPTS_READERS, hello.encode());
+            writeFrame(
+                    FrameType.HELLO,
+                    ClientHello.ACCEPTS_LOAD | ClientHello.ACCEPTS_READERS | ClientHello.ACCEPTS_SPLITS,
+                    hello.encode());
         }
 
         @Override

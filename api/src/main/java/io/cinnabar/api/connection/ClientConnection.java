@@ -64,7 +64,12 @@ final class ClientConnection extends FramedConnection {
     private MemberList announcedMembers = MemberList.EMPTY;
     private boolean acceptsLoad;
     private boolean acceptsReaders;
+    private boolean acceptsSplits;
     private boolean isOutdated;
+
+    /** Of the last frame whose reads were partly skipped. */
+    private int skippedFrameHash;
+
     private ReaderList announcedReaders = ReaderList.EMPTY;
     private ReplicaLoad announcedLoad = ReplicaLoad.IDLE_FOLLOWER;
     private long lastRequestNanos = acceptNanos;
@@ -113,6 +118,7 @@ final class ClientConnection extends FramedConnection {
             handleHello(ClientHello.decode(payload));
             acceptsLoad = (frameId & ClientHello.ACCEPTS_LOAD) != 0;
             acceptsReaders = (frameId & ClientHello.ACCEPTS_READERS) != 0;
+            acceptsSplits = (frameId & ClientHello.ACCEPTS_SPLITS) != 0;
             isOutdated = OutdatedClients.isOutdated(frameId);
             announceReaders(context.handler().getReaders());
             return;
@@ -256,11 +262,15 @@ final class ClientConnection extends FramedConnection {
         lastRequestNanos = nowNanos;
         int count = RequestValidator.countEnvelopes(envelopes, isCommand);
         int burstCount = sender.authenticator().getBurstCount(sender.tokenName());
-        if (isCommand && count > burstCount) {
+        // A client repeats a whole frame of reads if they must execute at one log position.
+        boolean isSplit =
+                count > burstCount && (isCommand ? acceptsSplits : Arrays.hashCode(envelopes) != skippedFrameHash);
+        if (isSplit && isCommand) {
             refuseExcessCommands(frameId, burstCount, count);
-        } else if (!sender.authenticator().tryAdmitRequests(sender.tokenName(), Math.min(count, burstCount))) {
+        } else if (!sender.authenticator().tryAdmitRequests(sender.tokenName(), isSplit ? burstCount : count)) {
             sendOverloaded(frameId);
-        } else if (count > burstCount) {
+        } else if (isSplit) {
+            skippedFrameHash = Arrays.hashCode(envelopes);
             submitRequests(frameId, false, selectFirst(envelopes, burstCount), burstCount, count - burstCount, sender);
         } else {
             submitRequests(frameId, isCommand, envelopes, count, 0, sender);

@@ -18,6 +18,9 @@ public record ClientHello(UUID clusterId, String token) {
     /** The same for {@link FrameType#READERS}. */
     public static final int ACCEPTS_READERS = 2;
 
+    /** The client divides a frame of commands that {@link FrameType#INVALID} refuses for its size. Release 0.3.0 fails them. */
+    public static final int ACCEPTS_SPLITS = 4;
+
     public static ClientHello decode(byte[] payload) {
         ByteReader reader = Frame.openHandshake(payload, Frame.VERSION);
         ClientHello hello = new ClientHello(new UUID(reader.readLong(), reader.readLong()), reader.readString());

@@ -33,8 +33,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -280,6 +282,41 @@ class RetailerApiTests {
         }
 
         assertThat(cause).isNotEqualTo(Cause.HOLD_LIMIT_EXCEEDED);
+    }
+
+    @Test
+    void aFrameThatCannotBeSplitWaitsForTheRate() throws Exception {
+        int rate = 40;
+        int count = rate + 10;
+        issueToken("unsplit", new RetailLimits(rate, 0));
+        admin.loadDeparture("U1");
+        LegRange range = new LegRange(new DepartureId("U1", DATE), 0, 1);
+        ByteWriter envelopes = new ByteWriter();
+        for (int index = 0; index < count; index++) {
+            new Command.Cancel(new BookingReference(new BookingId(0, 1), range.departure()))
+                    .encode(envelopes, 1, index, System.currentTimeMillis() + 300_000);
+        }
+        byte[] payload = envelopes.finish();
+
+        try (RawConnection connection = cluster.openRawTlsConnection(1)) {
+            ClientHello hello =
+                    new ClientHello(ClientHello.ANY_CLUSTER, cluster.readToken("client-unsplit.properties"));
+            connection.sendFrame(FrameType.HELLO, 0, hello.encode());
+            assertThat(connection.readFrame().type()).isEqualTo(FrameType.WELCOME);
+            Callable<FrameType> attempt = () -> {
+                connection.sendFrame(FrameType.COMMANDS, 1, payload);
+                return connection.readFrame().type();
+            };
+
+            assertThat(attempt.call()).isEqualTo(FrameType.REFUSED);
+            assertThat(await().until(attempt, type -> type != FrameType.REFUSED))
+                    .isEqualTo(FrameType.RESULTS);
+        }
+        try (CinnabarClient client = cluster.connectBinary("client-unsplit.properties")) {
+            assertThat(client.submitTogether(Collections.nCopies(count, new Query.GetAvailability(List.of(range))))
+                            .join())
+                    .hasSize(count);
+        }
     }
 
     private static ApiClient issueToken(String name, RetailLimits limits) throws IOException {

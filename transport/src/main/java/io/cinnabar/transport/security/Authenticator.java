@@ -22,7 +22,7 @@ public interface Authenticator {
         return true;
     }
 
-    /** Returns the highest number of requests that {@link #tryAdmitRequests} admits at once. */
+    /** Returns the highest {@code requestCount} that {@link #tryAdmitRequests} admits at its first attempt. */
     default int getBurstCount(String tokenName) {
         return Integer.MAX_VALUE;
     }

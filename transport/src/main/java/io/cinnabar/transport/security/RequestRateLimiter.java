@@ -1,10 +1,21 @@
 package io.cinnabar.transport.security;
 
-/** A token bucket that holds one second of requests. Thread-safe. */
+/**
+ * A token bucket that holds one second of requests. While a caller repeats a larger request, the balance accumulates up to
+ * its size, so it waits as long as its parts would. Thread-safe.
+ */
 final class RequestRateLimiter {
+    /** Exceeds the longest backoff of a client. */
+    private static final long ACCUMULATION_TIMEOUT_NANOS = 5_000_000_000L;
+
     private int requestsPerSecond;
     private double balance;
     private long lastNanos;
+
+    /** The size of the largest refused request above the burst, or 0. */
+    private int pendingCount;
+
+    private long pendingNanos;
 
     RequestRateLimiter(int requestsPerSecond, long nowNanos) {
         this.requestsPerSecond = requestsPerSecond;
@@ -12,7 +23,7 @@ final class RequestRateLimiter {
         lastNanos = nowNanos;
     }
 
-    /** Returns the highest {@code requestCount} for which {@link #tryAcquire} can succeed. */
+    /** Returns the highest {@code requestCount} for which {@link #tryAcquire} can succeed at its first attempt. */
     synchronized int getBurstCount() {
         return requestsPerSecond;
     }
@@ -24,12 +35,19 @@ final class RequestRateLimiter {
 
     synchronized boolean tryAcquire(int requestCount, long nowNanos) {
         long elapsedNanos = Math.max(0, nowNanos - lastNanos);
-        balance = Math.min(requestsPerSecond, balance + elapsedNanos / 1e9 * requestsPerSecond);
         lastNanos += elapsedNanos;
-        if (balance < requestCount) {
-            return false;
+        if (lastNanos - pendingNanos > ACCUMULATION_TIMEOUT_NANOS) {
+            pendingCount = 0;
         }
-        balance -= requestCount;
-        return true;
+        balance = Math.min(Math.max(requestsPerSecond, pendingCount), balance + elapsedNanos / 1e9 * requestsPerSecond);
+        boolean isAdmitted = balance >= requestCount;
+        if (requestCount > requestsPerSecond && requestCount >= pendingCount) {
+            pendingCount = isAdmitted ? 0 : requestCount;
+            pendingNanos = lastNanos;
+        }
+        if (isAdmitted) {
+            balance -= requestCount;
+        }
+        return isAdmitted;
     }
 }

@@ -26,6 +26,25 @@ class RequestRateLimiterTests {
     }
 
     @Test
+    void aRepeatedBatchAboveTheBurstWaitsAsLongAsItsParts() {
+        for (int seconds = 60; seconds < 67; seconds++) {
+            assertThat(limiter.tryAcquire(80, seconds * SECOND)).isFalse();
+        }
+
+        assertThat(limiter.tryAcquire(80, 67 * SECOND)).isTrue();
+        assertThat(limiter.tryAcquire(1, 67 * SECOND)).isFalse();
+        assertThat(limiter.tryAcquire(11, 70 * SECOND)).isFalse();
+    }
+
+    @Test
+    void anAbandonedBatchLeavesNoLargerBurst() {
+        assertThat(limiter.tryAcquire(80, 0)).isFalse();
+
+        assertThat(IntStream.range(0, 50).filter(_ -> limiter.tryAcquire(1, 6 * SECOND)))
+                .hasSize(10);
+    }
+
+    @Test
     void aReloadOfTheTokensKeepsTheBalance() {
         RetailerRates rates = new RetailerRates();
         String callerName = CallerNames.formatRetailer("shop", 0);
