@@ -9,4 +9,4 @@
 - **Rejected.** Computing the utilization from the counts of entries. It would count indexes that nobody builds, and so stop sales at the upgrade. Ignoring the indexes would let a replica exceed its limit.
 - **Remains.** The index of stored results is built for 2 entries in a bucket, and runs with up to 3, so a restart can still enlarge it by up to 11 bytes for each result.
 - **Tests.** `IndexMemoryTests`.
-- **Cost.** A request on a retired departure usually builds its index, in time linear in its ids. Speed not measured.
+- **Cost.** A request on a retired departure usually builds its index, in time linear in its ids. That [stalled sales](fixes-retired-index-rebuild-stalls-sales.md), so it now holds only up to 4,096 records.

@@ -20,12 +20,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The indexes count towards the memory limit, so neither a restart nor a reader may enlarge them. */
 final class IndexMemoryTests extends InventoryTestBase {
-    private static final List<Coach> LARGE_COACHES = IntStream.range(0, 8)
+    private static final List<Coach> LARGE_COACHES = IntStream.range(0, 32)
             .mapToObj(index -> Coach.createNumbered("C" + index, "standard", 256))
             .toList();
 
+    /** More than a temporary index may have. */
+    private static final int LARGE_BOOKING_COUNT = 5000;
+
     @ParameterizedTest
-    @ValueSource(ints = {300, 700, 1100, 2000})
+    @ValueSource(ints = {300, 700, 1100, 2000, LARGE_BOOKING_COUNT})
     void aRestartBuildsNoLargerIndexes(int bookingCount) {
         sellDeparture(createDepartureId("retired"), bookingCount);
         // Drops its indexes, as a sweep does once timed ids have expired.
@@ -46,11 +49,7 @@ final class IndexMemoryTests extends InventoryTestBase {
 
     @Test
     void readsOfRetiredDeparturesKeepOneIndexInAPartitionUntilItsSweep() {
-        List<DepartureId> departures = IntStream.range(0, 10_000)
-                .mapToObj(index -> createDepartureId("R" + index))
-                .filter(id -> Partition.getNumber(id.getSegmentKey()) == 0)
-                .limit(6)
-                .toList();
+        List<DepartureId> departures = listDeparturesOfOnePartition(6);
         List<BookingReference> references = new ArrayList<>();
         for (DepartureId departure : departures) {
             references.add(sellDeparture(departure, 500));
@@ -72,6 +71,50 @@ final class IndexMemoryTests extends InventoryTestBase {
         assertThat(getIndexBytes()).isEqualTo(oneIndexBytes).isGreaterThan(indexBytes);
         sweepResults();
         assertThat(getIndexBytes()).isEqualTo(indexBytes);
+    }
+
+    @Test
+    void readsBuildNoIndexOfALargeRetiredDeparture() {
+        List<BookingReference> references = new ArrayList<>();
+        for (DepartureId departure : listDeparturesOfOnePartition(2)) {
+            references.add(sellDeparture(departure, LARGE_BOOKING_COUNT));
+            retire(departure);
+        }
+        sweepResults();
+        long indexBytes = getIndexBytes();
+
+        for (BookingReference reference : references) {
+            inventory.execute(new Query.GetBooking(reference));
+
+            assertThat(getIndexBytes()).isEqualTo(indexBytes);
+        }
+    }
+
+    @Test
+    void aTemporaryIndexThatBecomesLargeIsKept() {
+        List<DepartureId> departures = listDeparturesOfOnePartition(2);
+        List<BookingReference> references = new ArrayList<>();
+        for (DepartureId departure : departures) {
+            references.add(sellDeparture(departure, 500));
+            retire(departure);
+        }
+        sweepResults();
+        inventory.execute(new Query.GetBooking(references.getFirst()));
+        sellDeparture(departures.getFirst(), LARGE_BOOKING_COUNT);
+        retire(departures.getFirst());
+        long indexBytes = getIndexBytes();
+
+        inventory.execute(new Query.GetBooking(references.getLast()));
+
+        assertThat(getIndexBytes()).isGreaterThan(indexBytes);
+    }
+
+    private List<DepartureId> listDeparturesOfOnePartition(int count) {
+        return IntStream.range(0, 10_000)
+                .mapToObj(index -> createDepartureId("R" + index))
+                .filter(id -> Partition.getNumber(id.getSegmentKey()) == 0)
+                .limit(count)
+                .toList();
     }
 
     /** Returns the last booking. */

@@ -145,6 +145,12 @@ public final class Partition implements AutoCloseable {
         temporaryIndexNumber = indexNumber;
     }
 
+    void unmarkTemporaryIndex(long key, int indexNumber) {
+        if (temporaryIndexKey == key && temporaryIndexNumber == indexNumber) {
+            temporaryIndexNumber = -1;
+        }
+    }
+
     /** Makes the digest depend on the content of details, which are outside the image. */
     void addDetailsHash(long id, int checksum) {
         image.createHeader();

@@ -75,6 +75,11 @@ public final class Segment {
         partitions[partitionNumber].replaceTemporaryIndex(key, indexNumber);
     }
 
+    /** Reverses {@link #markIndexTemporary}, if the index has that mark. */
+    public void markIndexPermanent(int indexNumber) {
+        partitions[partitionNumber].unmarkTemporaryIndex(key, indexNumber);
+    }
+
     Segment bind(int newPartitionNumber, long newKey) {
         partitionNumber = newPartitionNumber;
         key = newKey;

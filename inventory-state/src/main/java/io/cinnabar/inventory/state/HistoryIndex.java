@@ -13,6 +13,9 @@ final class HistoryIndex {
     /** An index with room for this many times its entries is rebuilt. */
     private static final int SHRINK_FACTOR = 8;
 
+    /** Bounds the cost of a temporary index, which every request may have to build again. */
+    private static final int MAX_TEMPORARY_ENTRY_COUNT = 4096;
+
     private final HashIndex index = new HashIndex(RootLayout.HISTORY_INDEX_NUMBER);
     private final StoredDeparture departure;
 
@@ -58,18 +61,25 @@ final class HistoryIndex {
         index.drop(departure.getSegment());
     }
 
-    /** Gives a departure the index that it has after a restart: none if it is retired, since few requests concern it. */
+    /** Gives a departure the index that it has after a restart: none if that would be temporary. */
     void restoreDefault() {
-        if (!departure.exists()) {
+        if (isTemporary()) {
             drop();
-        } else if (departure.usedIds.getCount() > 0) {
+        } else if (departure.usedIds.getCount() > 0 || countEntries() > MAX_TEMPORARY_ENTRY_COUNT) {
             open();
         }
     }
 
+    /** Retired departures are numerous and rarely requested, so only those with a large history keep an index. */
+    private boolean isTemporary() {
+        return !departure.exists() && countEntries() <= MAX_TEMPORARY_ENTRY_COUNT;
+    }
+
     private void build() {
-        if (!departure.exists()) {
+        if (isTemporary()) {
             departure.getSegment().markIndexTemporary(RootLayout.HISTORY_INDEX_NUMBER);
+        } else {
+            departure.getSegment().markIndexPermanent(RootLayout.HISTORY_INDEX_NUMBER);
         }
         HashIndex.Builder builder = index.rebuild(departure.getSegment(), countEntries());
         departure.usedIds.addAllTo(builder);
