@@ -13,9 +13,10 @@ otherwise. Requests are refused until the clocks are corrected, or `confirm-time
 | Confirm without naming a time, or take the command's own clock | Rejected: that machine usually has the same time server. |
 | Confirm every time up to the named one | Rejected: a mistyped year would switch the limit off. |
 | Store the confirmation in the log | Not possible before the step, since nothing is appended meanwhile. It is kept in the leader's process, and the command repeats it. |
+| Keep the evidence of a jump in memory only | A restart of all replicas, an operator's likely reaction, then took a step of up to two days. A replica that refuses beside a jump of its own clock now writes `clock-jumped`. |
 | Step at the election, as before | A restarted leader would apply the limit of two days although a peer has run. A step above 15 minutes now waits for the connected voters' clocks, for at most 5 s. |
 
-**Cost.** Availability: a cluster that was down for over two days, or suspended for over 15 minutes, needs an operator. A wrong step within the limits is still taken, and so are several in a row.
+**Cost.** Availability: a cluster that was down for over two days, or suspended for over 15 minutes, needs an operator. A wrong step within the limits is still taken, and so are several in a row. A single replica refuses nothing while it runs, so its next start takes a step of up to two days.
 A leader of release 0.3 takes any step.
 
 ## Not built

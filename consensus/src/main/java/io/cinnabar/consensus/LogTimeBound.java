@@ -37,6 +37,9 @@ final class LogTimeBound {
     private final BitSet accurateClockIds = new BitSet();
 
     private long handOverDelayMillis = MIN_HAND_OVER_DELAY_MILLIS;
+    /** Whether an earlier process saw a large jump, and no log time has been established since. */
+    private boolean isJumpInherited;
+
     private long nextRequestMillis;
     private long lastAnsweredMillis = Long.MIN_VALUE;
 
@@ -74,6 +77,19 @@ final class LogTimeBound {
         return offsetMillis != UNBOUNDED;
     }
 
+    /** Returns whether this replica has witnessed the time since log time was established, or the jump of its clock. */
+    boolean isOutageExcluded() {
+        return hasKnownEstablishedTime() || isJumpInherited;
+    }
+
+    boolean hasClockJumped() {
+        return isJumpInherited || (hasKnownEstablishedTime() && revertibleMillis > StepLimit.WHILE_RUNNING.toMillis());
+    }
+
+    void assumeClockJump() {
+        isJumpInherited = true;
+    }
+
     /** Returns {@link #UNBOUNDED} unless this process has known an established log time, and no suspension since. */
     long getMaxLogTime() {
         return revertibleMillis > LogClock.STEP_THRESHOLD_MILLIS ? UNBOUNDED : extrapolateOffset(offsetMillis);
@@ -91,6 +107,7 @@ final class LogTimeBound {
     private void replaceOffset(long newOffsetMillis) {
         offsetMillis = newOffsetMillis;
         revertibleMillis = 0;
+        isJumpInherited = false;
         handOverDelayMillis = MIN_HAND_OVER_DELAY_MILLIS;
     }
 
@@ -141,7 +158,7 @@ final class LogTimeBound {
                         request.requestMillis(),
                         context.getWallMillis(),
                         context.getExtrapolatedLogTime(),
-                        hasKnownEstablishedTime() ? Math.min(getMaxLogTime(), LOOSE_BOUND) : UNBOUNDED,
+                        isOutageExcluded() ? Math.min(getMaxLogTime(), LOOSE_BOUND) : UNBOUNDED,
                         context.getRole() instanceof Leader leader ? leader.getClockState() : ClockState.UNKNOWN));
     }
 

@@ -529,6 +529,16 @@ public final class Raft {
         context.timeBound.stepLimit.confirmTime(wallMillis);
     }
 
+    /** Returns whether this wall clock has jumped beyond the {@link StepLimit} since log time was last established. */
+    public boolean hasClockJumped() {
+        return context.timeBound.hasClockJumped();
+    }
+
+    /** Reports that {@link #hasClockJumped} held when the previous process ended, so the step is no outage. */
+    public void assumeClockJump() {
+        context.timeBound.assumeClockJump();
+    }
+
     /** Makes an outage count only from {@code wallMillis}, when an operator gave this replica older data. */
     public void setRestoreTime(long wallMillis) {
         context.timeBound.stepLimit.setRestoreTime(wallMillis);

@@ -44,7 +44,7 @@ public final class StepLimit {
         if (isWithinLimit(targetTime, reachedTime, confirmedTime, WHILE_RUNNING)) {
             return Verdict.ALLOWED;
         }
-        if (check == null || bound.hasKnownEstablishedTime() || check.hasPeerBound()) {
+        if (check == null || bound.isOutageExcluded() || check.hasPeerBound()) {
             return Verdict.WITHHELD;
         }
         if (check.isAwaitingResponse()) {

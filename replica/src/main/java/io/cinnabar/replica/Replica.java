@@ -368,6 +368,8 @@ public final class Replica implements MonitoredReplica, AutoCloseable {
         maintenance.getMemoryMonitor().register(router);
         peerCommits.register(router);
         TimeConfirmation.register(registry, environment.fileSystem(), raft);
+        ClockJumpMarker clockJumpMarker = new ClockJumpMarker(environment, raft, this::isServing);
+        registry.addTickListener(_ -> clockJumpMarker.tick());
         router.addConnectionListener(peerId -> {
             if (peerId == raft.getLeaderId()) {
                 commands.resendAll(environment.getNanos());

@@ -66,6 +66,28 @@ class ClockScenarioTests {
         }
     }
 
+    @ForEachClusterSize
+    void restartOfAllReplicasDoesNotTurnAWithheldStepIntoAnOutage(int replicaCount) {
+        try (Scenario scenario = new Scenario(replicaCount)) {
+            scenario.runMillis(1_500);
+            scenario.getMachines()
+                    .forEach(machine ->
+                            machine.setWallOffsetMillis(Duration.ofHours(36).toMillis()));
+            scenario.runMillis(1_000);
+            scenario.getMachines().forEach(SimulatedMachine::losePower);
+            scenario.startAll();
+            scenario.runMillis(3_000);
+            assertThat(evaluateHealth(scenario).sales()).isEqualTo(SalesState.CLOCK_UNSYNCHRONIZED);
+
+            scenario.getMachines().forEach(machine -> machine.setWallOffsetMillis(0));
+            scenario.runMillis(3_000);
+
+            assertThat(evaluateHealth(scenario).sales()).isEqualTo(SalesState.RUNNING);
+            assertThat(scenario.getMachines())
+                    .noneMatch(machine -> machine.getDisk().exists("clock-jumped"));
+        }
+    }
+
     private static ClusterHealth evaluateHealth(Scenario scenario) {
         List<SimulatedMachine> machines = scenario.getMachines();
         return ClusterHealth.evaluate(
