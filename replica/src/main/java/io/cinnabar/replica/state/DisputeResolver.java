@@ -21,6 +21,8 @@ public final class DisputeResolver {
     /** The time that further voters get to decide a dispute. */
     private static final long DECISION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
     private sealed interface Phase {}
 
     private record Idle() implements Phase {}
@@ -28,7 +30,7 @@ public final class DisputeResolver {
     /** Checkpoints pause, since the disputed state would replace the stored one. */
     private record Waiting(Engine engine, StateDigest disputed, long deadlineNanos) implements Phase {}
 
-    /** @param disputed null if the former state is known to have been wrong */
+    /** @param disputed null once it is known whether the former state was wrong */
     private record Executing(Engine formerEngine, @Nullable StateDigest disputed, long endIndex) implements Phase {}
 
     private final CurrentMembership membership;
@@ -39,6 +41,7 @@ public final class DisputeResolver {
     private final Runnable refusalListener;
     private Phase phase = new Idle();
     private int correctionCount;
+    private int attemptCount;
 
     /** The last dispute that a second execution has left, until a later digest is confirmed; otherwise 0. */
     private long undecidedIndex;
@@ -109,6 +112,7 @@ public final class DisputeResolver {
                 disputed.index(),
                 state.getCheckpointIndex());
         undecidedIndex = disputed.index();
+        attemptCount = 1;
         return startExecution(disputed.index(), disputed);
     }
 
@@ -117,14 +121,28 @@ public final class DisputeResolver {
             return executing;
         }
         StateDigest disputed = executing.disputed();
-        if (disputed != null
-                && monitor.getLocalDigests().stream()
-                        .anyMatch(digest -> digest.index() == disputed.index() && !digest.equals(disputed))) {
-            return state.isWritingCheckpoint() ? executing : replaceWrongState(disputed);
+        StateDigest recomputed = monitor.getLocalDigests().stream()
+                .filter(digest -> disputed != null && digest.index() == disputed.index())
+                .findAny()
+                .orElse(null);
+        if (disputed != null && recomputed != null) {
+            if (!recomputed.equals(disputed)) {
+                return state.isWritingCheckpoint() ? executing : replaceWrongState(disputed);
+            }
+            // Later digests may displace this one before the execution ends.
+            return new Executing(executing.formerEngine(), null, executing.endIndex());
         }
-        return applier.getDispatchedIndex() < executing.endIndex() || state.isComputingDigest()
-                ? executing
-                : new Idle();
+        if (applier.getDispatchedIndex() < executing.endIndex()
+                || state.isComputingDigest()
+                || (disputed != null && state.isWritingCheckpoint())) {
+            return executing;
+        }
+        // Without its result, which a shortage of memory can cancel, the former events may be wrong.
+        if (disputed != null && state.getCheckpointIndex() < disputed.index() && attemptCount < MAX_ATTEMPT_COUNT) {
+            attemptCount++;
+            return startExecution(disputed.index(), disputed);
+        }
+        return new Idle();
     }
 
     /** The events of the wrong state are deleted, which takes a new engine. A single replica has no other copy of them. */

@@ -162,7 +162,7 @@ public final class StateApplier implements AutoCloseable {
         feed.addEntries(entries);
     }
 
-    /** Has the digest computed whenever that entry is executed, however old it is by then. */
+    /** Has the digest computed whenever that entry is executed, however old it is by then, and none before it. */
     void requireDigestAt(long index) {
         requiredDigestIndex = index;
     }
@@ -231,10 +231,10 @@ public final class StateApplier implements AutoCloseable {
 
     private void handleMarker(LogEntry entry) {
         if (entry.index() == requiredDigestIndex) {
-            state.startDigest();
+            state.startRequiredDigest();
         } else if (entry.type() == EntryType.CHECKPOINT && (isCurrent() || isCheckpointOverdue())) {
             state.startCheckpoint();
-        } else if (entry.type() == EntryType.DIGEST && isCurrent()) {
+        } else if (entry.type() == EntryType.DIGEST && isCurrent() && entry.index() > requiredDigestIndex) {
             state.startDigest();
         }
     }

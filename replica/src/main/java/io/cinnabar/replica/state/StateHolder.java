@@ -324,10 +324,15 @@ public final class StateHolder implements Checkpointer.Listener, AutoCloseable {
                     "skipped the digest at index={}: the running checkpoint needs the memory for undo logs",
                     engine.getDispatchedPoint().index());
         } else if (digestSnapshots.size() < MAX_RUNNING_DIGESTS) {
-            Snapshot snapshot = engine.openSnapshot();
-            digestSnapshots.add(snapshot);
-            snapshot.whenReady(() -> environment.executors().background().execute(() -> computeDigest(snapshot)));
+            startRequiredDigest();
         }
+    }
+
+    /** Is {@link #startDigest} without its reasons to skip. */
+    void startRequiredDigest() {
+        Snapshot snapshot = engine.openSnapshot();
+        digestSnapshots.add(snapshot);
+        snapshot.whenReady(() -> environment.executors().background().execute(() -> computeDigest(snapshot)));
     }
 
     /**

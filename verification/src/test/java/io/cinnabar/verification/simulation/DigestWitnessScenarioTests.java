@@ -107,7 +107,10 @@ class DigestWitnessScenarioTests {
                     : scenario.listFollowers().getLast();
             scenario.startLoad();
             scenario.storeCheckpoint();
-            scenario.runMillis(3500);
+            // The second execution meets these digests before the disputed one.
+            for (int count = 0; count < 7; count++) {
+                computeDigests(scenario);
+            }
             injectDivergence(scenario, victim);
 
             scenario.getLeader().administer(new AdminRequest(action, 0));
