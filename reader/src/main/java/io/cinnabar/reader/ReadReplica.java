@@ -367,9 +367,7 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
 
     /** Only the first two conditions are needed for a right answer. The others send clients elsewhere before they wait. */
     private @Nullable Refusal findRefusal(long nowNanos) {
-        if (recovery.getReadiness() == Readiness.RECOVERING
-                || applier.hasLargeBacklog()
-                || state.getDigestMonitor().isContradicted()) {
+        if (recovery.getReadiness() == Readiness.RECOVERING || applier.hasLargeBacklog()) {
             return Refusal.RECOVERING;
         }
         if (nowNanos - heartbeatNanos >= MAX_HEARTBEAT_INTERVAL_NANOS) {
@@ -450,7 +448,6 @@ public final class ReadReplica implements MonitoredReplica, AutoCloseable {
                 };
         List<String> warnings = Stream.of(
                         upstream.findWarning(),
-                        state.getDigestMonitor().describeContradiction(),
                         recovery.describeSlowLink(),
                         storage.log().isOutOfSpace() ? "Its log waits for disk space." : null,
                         maintenance.getMemoryMonitor().isLocallyFull()

@@ -295,6 +295,11 @@ public final class DigestMonitor {
             }
         }
         updateContradiction(votes);
+        if (readerVotes != null && isContradicted()) {
+            // A reader has no vote that a repair would cost.
+            divergenceListener.accept("its digest differs from that of two voters, or from what it has written");
+            return;
+        }
         disputedDigests =
                 createReport().digests().stream().filter(votes::isDisputed).toList();
         if (copiedOriginId != NO_ORIGIN) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cinnabar.cluster.ClusterVersion;
 import io.cinnabar.cluster.PeerTransport;
+import io.cinnabar.cluster.ReplicaSet;
 import io.cinnabar.cluster.Site;
 import io.cinnabar.engine.BatchResults;
 import io.cinnabar.engine.CommandBatch;
@@ -41,6 +42,7 @@ import io.cinnabar.storage.metadata.DirectoryIdentity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,12 @@ class StateHolderTests implements PeerTransport {
             runTasks();
 
             assertThat(state.getDigestMonitor().isContradicted()).isTrue();
+            assertThat(damageReports).isEmpty();
+
+            // A reader repairs itself although no voter has reported that digest.
+            ReplicaSet voterIds = ReplicaSet.createRange(3);
+            state.getDigestMonitor().setVotes(new DigestVotes(voterIds, voterIds::hasMajority, Map.of()));
+            assertThat(damageReports).hasSize(1);
         }
     }
 
