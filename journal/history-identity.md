@@ -21,7 +21,8 @@ message type to remember it. Readers have no repeated hello, so their frames car
 
 **A replica adopts a peer's lineage before its data.** An empty replica is a prefix of both sides, and could take entries from one and a membership from the other. Adopted
 knowledge is also a hazard: after a forced vote, a survivor that had only *heard* of lost entries would refuse the new leader for ever. So a restart forgets
-it, unless stored data depends on it.
+it, unless stored data depends on it. A model's reading of the code showed that this still blocked a survivor that had just adopted a membership, or that was not restarted.
+An intact replica that knows of a force now gives up the part beyond its log for a peer that continues that log. A unit test shows this; the Spin model omits it.
 
 **The replica restarts its server, in the same process.** A repair by transfer would have kept the abandoned membership, table of members, readers and events. Moving every
 file away leaves the well-tested start on an empty disk. An exit would have needed a service manager.

@@ -18,7 +18,12 @@ public final class CurrentLineage {
     private volatile long adoptionCount;
     private volatile boolean isPinned;
 
+    private volatile boolean isAfterForce;
+
     // Guarded by this.
+    /** The last committed entry that the local log has reached. */
+    private Lineage.Point logEnd = Lineage.Point.ORIGIN;
+
     private final Map<Integer, Lineage> lineagesByPeerId = new HashMap<>();
     private final Map<Integer, HistoryReport> conflictsByPeerId = new TreeMap<>();
 
@@ -51,6 +56,17 @@ public final class CurrentLineage {
 
     public void setState(State newState) {
         state = newState;
+        if (newState == State.COMMITTING) {
+            isAfterForce = false;
+        }
+    }
+
+    /**
+     * Reports a forced vote, which may abandon entries of which this replica has only heard. Until it commits again, an
+     * intact replica gives those up for a peer that continues its log.
+     */
+    public void recordForce() {
+        isAfterForce = true;
     }
 
     public HistoryReport createReport() {
@@ -66,12 +82,13 @@ public final class CurrentLineage {
     /** Adds entries that the local log has committed. They override what peers have reported. */
     public synchronized void recordCommit(Lineage committed) {
         lineage = (lineage.conflictsWith(committed) ? lineage.truncateAt(committed.end()) : lineage).merge(committed);
+        logEnd = committed.end().index() > logEnd.index() ? committed.end() : logEnd;
         isPinned = isPinned && committed.end().index() < lineage.end().index();
     }
 
     /** Returns false if the peer is of another history, so that nothing else of its hello may be used. */
     public synchronized boolean tryAcceptReport(int peerId, HistoryReport report) {
-        if (lineage.conflictsWith(report.lineage())) {
+        if (lineage.conflictsWith(report.lineage()) && !tryTruncateAfterForce(report)) {
             conflictsByPeerId.put(peerId, report);
             return false;
         }
@@ -82,6 +99,18 @@ public final class CurrentLineage {
         } else if (report.state() != State.STALE) {
             adoptLineage(report.lineage());
         }
+        return true;
+    }
+
+    private boolean tryTruncateAfterForce(HistoryReport report) {
+        if (!isAfterForce || isStale() || report.state() == State.STALE) {
+            return false;
+        }
+        Lineage truncated = lineage.truncateAt(logEnd);
+        if (truncated.conflictsWith(report.lineage())) {
+            return false;
+        }
+        lineage = truncated;
         return true;
     }
 

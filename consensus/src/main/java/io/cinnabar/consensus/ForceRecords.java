@@ -34,6 +34,10 @@ public record ForceRecords(SortedMap<Long, Start> starts) {
         return starts.containsKey(forceId);
     }
 
+    boolean hasOpenForce() {
+        return !starts.isEmpty() && starts.values().stream().anyMatch(start -> !ENDED.equals(start));
+    }
+
     boolean hasEnded(long forceId) {
         return ENDED.equals(starts.get(forceId));
     }

@@ -15,7 +15,9 @@ final class LineageTracker {
     /** @param isPinned whether the part of {@code stored} that the log lacks applies too */
     LineageTracker(LogTail log, Lineage stored, boolean isPinned) {
         this.log = log;
-        lineage = new CurrentLineage(isPinned ? stored : stored.truncateAt(findLastHeldPoint(stored)), isPinned);
+        Point held = findLastHeldPoint(stored);
+        lineage = new CurrentLineage(isPinned ? stored : stored.truncateAt(held), isPinned);
+        lineage.recordCommit(Lineage.fromPoint(held));
         recordCommits();
     }
 

@@ -325,6 +325,9 @@ final class RestartGuard {
 
     private void mergeForceRecords(ForceRecords records) {
         metadata.mergeForceRecords(records);
+        if (metadata.getForceRecords().hasOpenForce()) {
+            context.lineage.getLineage().recordForce();
+        }
         if (metadata.getDiskState() == DiskState.FORCED
                 && metadata.getForceRecords().hasEnded(forceId)) {
             becomeStale(DiskState.STALE, "its force-vote has been used already, or another disk has replaced it since");

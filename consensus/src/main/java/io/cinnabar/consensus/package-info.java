@@ -154,7 +154,8 @@
  *   <li>A replica adopts the lineage of a peer that trusts its disk, and a stale replica that of any peer. It then
  *       discards the uncommitted entries that contradict it. A stale replica supplies no data.
  *   <li>A restart forgets the adopted part that the log has not reached, since a forced vote may abandon it. It stays if
- *       it came with a membership or a new generation, or while the replica was stale. A force ends that too.
+ *       it came with a membership or a new generation, or while the replica was stale. A force ends that too,
+ *       and an intact replica that knows of one gives that part up for a peer that continues its log.
  *   <li>A leader proposes only after its first entry is committed, and a replica stores a new term of its lineage before
  *       it writes later entries.
  *   <li>A replica gives its data up when a quorum of its own membership reports commits in another history, or any peer

@@ -2,6 +2,7 @@ package io.cinnabar.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cinnabar.cluster.CurrentLineage;
 import io.cinnabar.protocol.wire.HistoryReport;
 import io.cinnabar.protocol.wire.Lineage;
 import io.cinnabar.protocol.wire.Lineage.Point;
@@ -74,6 +75,42 @@ final class OtherHistoryTests {
         cluster.restart(follower);
 
         assertThat(follower.raft.getLineage().get().conflictsWith(current)).isTrue();
+    }
+
+    @Test
+    void forceOnAnotherReplicaReleasesAHistoryOfWhichTheReplicaHasOnlyHeard() {
+        follower.raft.enableLineage();
+        cluster.commit(leader);
+        cluster.run(200);
+        TestReplica forced = cluster.getOthers(List.of(leader, follower)).getFirst();
+        List.of(leader, forced).forEach(cluster::kill);
+        long term = follower.raft.getTerm();
+        long commitIndex = follower.raft.getCommitIndex();
+        Lineage lost = Lineage.fromPoint(new Point(commitIndex + 100, term, Point.UNKNOWN_TIME));
+        follower.raft.getLineage().tryAcceptReport(leader.id, new HistoryReport(lost, HistoryReport.State.TRUSTED));
+        follower.raft.observeMembership(leader.id, follower.raft.getMembership().stamp(term));
+        cluster.run(100);
+        cluster.restart(follower);
+        cluster.run(100);
+        CurrentLineage lineage = follower.raft.getLineage();
+        assertThat(lineage.tryAcceptReport(forced.id, createReport(commitIndex + 10, term)))
+                .isFalse();
+
+        cluster.hold(packet -> packet.message() instanceof RaftMessage.VoteRequest);
+        cluster.restart(forced, cluster.forceVoting(forced, new TestDisk()));
+        cluster.run(300);
+
+        assertThat(lineage.tryAcceptReport(forced.id, createReport(follower.raft.getCommitIndex(), term)))
+                .as("a history that lacks a committed entry of the log")
+                .isFalse();
+        assertThat(lineage.tryAcceptReport(forced.id, createReport(commitIndex + 10, term)))
+                .isTrue();
+    }
+
+    private static HistoryReport createReport(long firstIndex, long previousTerm) {
+        TermStart start = new TermStart(
+                new Point(firstIndex, previousTerm + 1, Point.UNKNOWN_TIME), previousTerm, /* termId= */ 2);
+        return new HistoryReport(Lineage.fromStart(start), HistoryReport.State.COMMITTING);
     }
 
     @Test
