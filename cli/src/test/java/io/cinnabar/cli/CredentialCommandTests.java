@@ -10,6 +10,7 @@ import io.cinnabar.localcluster.EmbeddedCluster;
 import io.cinnabar.server.config.ClusterFormatter;
 import io.cinnabar.server.config.ReplicaReplacer;
 import io.cinnabar.server.security.CredentialIssuer;
+import io.cinnabar.transport.security.TokenEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +70,39 @@ class CredentialCommandTests {
                             .err())
                     .contains("UNAUTHENTICATED");
             assertThat(revokeToken("amdin", "1s").assertExitCode(1).err()).contains("no token has name");
+        }
+    }
+
+    @Test
+    void finalizePublishesTheRevocationsOfAnEarlierRelease() throws IOException {
+        CredentialIssuer issuer = CredentialIssuer.open(directory);
+        String revokedHash = issuer.revokeToken("sell").getFirst().hash();
+        List<Path> files = Stream.of("authority", "replica-1/security", "replica-2/security", "replica-3/security")
+                .map(name -> directory.resolve(name).resolve("tokens"))
+                .toList();
+        for (Path file : files) {
+            Files.writeString(file, TokenEntry.formatFile(issuer.listTokens()));
+        }
+        String[] arguments = {
+            "upgrade",
+            "finalize",
+            "--client",
+            directory.resolve("client.properties").toString()
+        };
+        try (EmbeddedCluster cluster = new EmbeddedCluster(directory, InventoryStateMachine::create)) {
+            for (int replicaId = 1; replicaId <= 3; replicaId++) {
+                cluster.start(replicaId, directory.resolve("replica-" + replicaId));
+            }
+
+            assertThat(Invocation.run(arguments).assertExitCode(0).err()).contains("earlier revocations");
+            assertThat(Invocation.run(arguments).assertExitCode(0).err()).isEmpty();
+        }
+
+        for (Path file : files) {
+            String content = Files.readString(file);
+            assertThat(TokenEntry.parseRevokedHashes(content)).containsExactly(revokedHash);
+            // Release 0.3.0 accepts every hash in the file.
+            assertThat(content).doesNotContain(revokedHash);
         }
     }
 

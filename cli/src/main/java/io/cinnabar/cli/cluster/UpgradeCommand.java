@@ -1,6 +1,8 @@
 package io.cinnabar.cli.cluster;
 
+import io.cinnabar.server.security.CredentialIssuer;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -21,6 +23,12 @@ public final class UpgradeCommand {
                     new Outcome(createAdministrator(Duration.ofMinutes(1)).finalizeUpgrade()),
                     (outcome, out) ->
                             out.printf("Every replica runs at cluster version %d%n", outcome.clusterVersion()));
+            Path directory = findClientFile().toRealPath().resolveSibling("");
+            if (CredentialIssuer.publishRevocations(directory)) {
+                getErr().printf(
+                                "Added earlier revocations to %s. Copy it to each replica that runs from another directory.%n",
+                                directory.resolve("replica-N/security/tokens"));
+            }
             return ExitCode.OK;
         }
     }

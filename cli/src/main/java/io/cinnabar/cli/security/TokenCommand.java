@@ -151,7 +151,7 @@ public final class TokenCommand {
                                 checker.getAddress(replicaId),
                                 problem)));
                 throw new IOException(message
-                        + "Copy %s and revoked-tokens to security/ of each of these replicas or readers, start it if it is down, and repeat this command."
+                        + "Copy %s to security/ of each of these replicas or readers, start it if it is down, and repeat this command."
                                 .formatted(directory.resolve("replica-N/security/tokens")));
             }
             out.printf("Revoked token %s: every replica and reader refuses it.%n", name);

@@ -196,7 +196,7 @@ public abstract class ClientCommand implements Callable<Integer> {
         getErr().println("To learn the outcome without applying it twice, repeat the command with " + retryFlags);
     }
 
-    private Path findClientFile() throws IOException {
+    protected final Path findClientFile() throws IOException {
         String variable = System.getenv(CLIENT_VARIABLE);
         Path chosenFile = clientFile == null ? getDefaultClientFile() : clientFile;
         Path file = chosenFile == null && variable != null && !variable.isEmpty() ? Path.of(variable) : chosenFile;

@@ -31,6 +31,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -53,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class CredentialIssuer {
     public static final String CLIENT_PROPERTIES = "client.properties";
 
+    private static final String AUTHORITY_DIRECTORY_NAME = "authority";
     private static final String ADMIN_TOKEN_NAME = "admin";
     private static final String PREVIOUS_TOKEN_SUFFIX = ".previous";
 
@@ -68,7 +70,7 @@ public final class CredentialIssuer {
 
     public CredentialIssuer(Path clusterDirectory, ClusterConfiguration configuration) {
         this.clusterDirectory = clusterDirectory;
-        this.authorityDirectory = clusterDirectory.resolve("authority");
+        this.authorityDirectory = clusterDirectory.resolve(AUTHORITY_DIRECTORY_NAME);
         this.configuration = configuration;
     }
 
@@ -353,6 +355,29 @@ public final class CredentialIssuer {
         return revoked.stream().filter(hasName).toList();
     }
 
+    /**
+     * Adds to the tokens files the revocations that release 0.3.0 recorded only for the authority. Returns whether it changed
+     * them, and false if {@code clusterDirectory} has no authority. Takes the {@link ClusterLock}.
+     */
+    public static boolean publishRevocations(Path clusterDirectory) throws IOException {
+        Path authority = clusterDirectory.resolve(AUTHORITY_DIRECTORY_NAME);
+        if (!Files.exists(authority.resolve(SecurityFiles.REVOKED_TOKENS))) {
+            return false;
+        }
+        Set<String> publishedHashes =
+                TokenEntry.parseRevokedHashes(SettingsFiles.readText(authority.resolve(SecurityFiles.TOKENS)));
+        if (open(clusterDirectory).listRevokedTokens().stream()
+                .map(TokenEntry::hash)
+                .allMatch(publishedHashes::contains)) {
+            return false;
+        }
+        ClusterLock.runLocked(clusterDirectory, () -> {
+            CredentialIssuer issuer = open(clusterDirectory);
+            issuer.writeTokens(issuer.listTokens());
+        });
+        return true;
+    }
+
     private static List<TokenEntry> readTokens(Path file) throws IOException {
         try {
             return TokenEntry.parseFile(SettingsFiles.readText(file));
@@ -379,15 +404,11 @@ public final class CredentialIssuer {
         for (int readerId : ReaderDirectories.listReaders(clusterDirectory).keySet()) {
             writeTokenFiles(resolveSecurityDirectory(clusterDirectory, readerId), entries);
         }
-        PrivateFiles.writeFile(authorityDirectory.resolve(SecurityFiles.TOKENS), TokenEntry.formatFile(entries));
+        writeTokenFiles(authorityDirectory, entries);
     }
 
-    private void writeTokenFiles(Path securityDirectory, List<TokenEntry> entries) throws IOException {
-        List<TokenEntry> revoked = listRevokedTokens();
-        if (!revoked.isEmpty()) {
-            PrivateFiles.writeFile(
-                    securityDirectory.resolve(SecurityFiles.REVOKED_TOKENS), TokenEntry.formatFile(revoked));
-        }
-        PrivateFiles.writeFile(securityDirectory.resolve(SecurityFiles.TOKENS), TokenEntry.formatFile(entries));
+    private void writeTokenFiles(Path directory, List<TokenEntry> entries) throws IOException {
+        PrivateFiles.writeFile(
+                directory.resolve(SecurityFiles.TOKENS), TokenEntry.formatFile(entries, listRevokedTokens()));
     }
 }

@@ -26,7 +26,6 @@ class RevocationTests {
                 await().until(() -> client.get("/v1/stations").response().statusCode() == 401);
             }
             Files.writeString(security.resolve(SecurityFiles.TOKENS), oldTokens);
-            Files.delete(security.resolve(SecurityFiles.REVOKED_TOKENS));
 
             cluster.restart(3);
 

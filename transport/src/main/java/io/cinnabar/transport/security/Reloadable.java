@@ -2,12 +2,10 @@ package io.cinnabar.transport.security;
 
 import io.cinnabar.client.SettingsFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,23 +19,15 @@ public final class Reloadable<T> {
     }
 
     private final List<Path> files;
-    private final List<Path> optionalFiles;
     private final Parser<T> parser;
     private volatile T value;
     private List<String> loadedTexts;
     private String lastError = "";
 
     public Reloadable(List<Path> files, Parser<T> parser) throws IOException {
-        this(files, List.of(), parser);
-    }
-
-    /** The texts of {@code optionalFiles} follow the others, and are empty for a file that does not exist. */
-    Reloadable(List<Path> requiredFiles, List<Path> optionalFiles, Parser<T> parser) throws IOException {
-        this.files =
-                Stream.concat(requiredFiles.stream(), optionalFiles.stream()).toList();
-        this.optionalFiles = optionalFiles;
+        this.files = files;
         this.parser = parser;
-        this.loadedTexts = readFiles();
+        this.loadedTexts = readFiles(files);
         this.value = parseTexts(files, parser, loadedTexts);
     }
 
@@ -48,7 +38,7 @@ public final class Reloadable<T> {
     /** Compares contents, since a copy can keep the modification time. Invalid files leave the value as it is. */
     void reloadIfChanged() {
         try {
-            List<String> texts = readFiles();
+            List<String> texts = readFiles(files);
             if (!texts.equals(loadedTexts)) {
                 value = parseTexts(files, parser, texts);
                 loadedTexts = texts;
@@ -63,10 +53,10 @@ public final class Reloadable<T> {
         }
     }
 
-    private List<String> readFiles() throws IOException {
+    private static List<String> readFiles(List<Path> files) throws IOException {
         List<String> texts = new ArrayList<>();
         for (Path file : files) {
-            texts.add(optionalFiles.contains(file) && Files.notExists(file) ? "" : SettingsFiles.readText(file));
+            texts.add(SettingsFiles.readText(file));
         }
         return texts;
     }

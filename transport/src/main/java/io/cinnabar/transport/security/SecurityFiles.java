@@ -13,7 +13,7 @@ public final class SecurityFiles {
     public static final String AUTHORITY_CREDENTIAL = "authority.pem";
     public static final String TOKENS = "tokens";
 
-    /** Has the format of {@link #TOKENS}, and is absent until the first revocation. */
+    /** Only the authority has it. It has the format of {@link #TOKENS}, and is absent until the first revocation. */
     public static final String REVOKED_TOKENS = "revoked-tokens";
 
     private SecurityFiles() {}

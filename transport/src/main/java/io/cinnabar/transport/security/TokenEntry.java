@@ -8,8 +8,11 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,10 @@ public record TokenEntry(
     public static final int MAX_RETAILER_NAME_LENGTH = 56;
 
     private static final String KEY_LINE_NAME = "0.key-of-previous-line";
+
+    /** Such a line has the complement of a revoked token's hash, since release 0.3.0 would accept the hash itself. */
+    private static final String REVOCATION_LINE_NAME = "0.revoked";
+
     private static final String FILE_HEADER = "cinnabar-tokens 1";
     static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9._-]{0,63}";
     private static final String HASH_PATTERN = "[0-9a-f]{64}";
@@ -66,7 +73,7 @@ public record TokenEntry(
 
     /** Returns the entry of a new token. */
     public static TokenEntry create(String name, Role role, String token, @Nullable RetailLimits limits) {
-        if (name.equals(KEY_LINE_NAME)) {
+        if (name.equals(KEY_LINE_NAME) || name.equals(REVOCATION_LINE_NAME)) {
             throw new IllegalArgumentException("name='%s' is reserved".formatted(name));
         }
         return new TokenEntry(name, role, hashToken(token), limits, TokenProof.computeKeyHash(token));
@@ -84,7 +91,21 @@ public record TokenEntry(
         return HexFormat.of().formatHex(Hashes.computeSha256(token.getBytes(StandardCharsets.UTF_8)));
     }
 
+    /** Omits the lines that {@link #parseRevokedHashes} reads. */
     public static List<TokenEntry> parseFile(String content) {
+        return parseLines(content).stream()
+                .filter(entry -> !entry.name.equals(REVOCATION_LINE_NAME))
+                .toList();
+    }
+
+    public static Set<String> parseRevokedHashes(String content) {
+        return parseLines(content).stream()
+                .filter(entry -> entry.name.equals(REVOCATION_LINE_NAME))
+                .map(entry -> complementHash(entry.hash))
+                .collect(Collectors.toSet());
+    }
+
+    private static List<TokenEntry> parseLines(String content) {
         List<String> lines = content.lines().map(String::strip).toList();
         if (lines.isEmpty() || !lines.getFirst().equals(FILE_HEADER)) {
             throw new IllegalArgumentException("expected '%s' as line 1 of the tokens file".formatted(FILE_HEADER));
@@ -120,6 +141,16 @@ public record TokenEntry(
         return entries;
     }
 
+    /** One file has both lists, so no replica can get the removal of a token without its revocation. */
+    public static String formatFile(List<TokenEntry> entries, List<TokenEntry> revokedEntries) {
+        return formatFile(Stream.concat(
+                        revokedEntries.stream()
+                                .map(entry ->
+                                        new TokenEntry(REVOCATION_LINE_NAME, Role.READ, complementHash(entry.hash))),
+                        entries.stream())
+                .toList());
+    }
+
     public static String formatFile(List<TokenEntry> entries) {
         StringBuilder content = new StringBuilder(FILE_HEADER).append('\n');
         for (TokenEntry entry : entries) {
@@ -136,6 +167,14 @@ public record TokenEntry(
             }
         }
         return content.toString();
+    }
+
+    private static String complementHash(String hash) {
+        byte[] bytes = HexFormat.of().parseHex(hash);
+        for (int index = 0; index < bytes.length; index++) {
+            bytes[index] = (byte) ~bytes[index];
+        }
+        return HexFormat.of().formatHex(bytes);
     }
 
     private static @Nullable Role findRole(String name) {

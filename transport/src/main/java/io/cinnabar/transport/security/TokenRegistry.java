@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens that one replica accepts: those of its file, unless its files or its peers know them to be revoked. Thread-safe. */
@@ -22,10 +21,7 @@ final class TokenRegistry {
     private volatile FileAuthenticator authenticator;
 
     TokenRegistry(Path directory) throws IOException {
-        files = new Reloadable<>(
-                List.of(directory.resolve(SecurityFiles.TOKENS)),
-                List.of(directory.resolve(SecurityFiles.REVOKED_TOKENS)),
-                TokenRegistry::parseFiles);
+        files = new Reloadable<>(List.of(directory.resolve(SecurityFiles.TOKENS)), TokenRegistry::parseFiles);
         authenticator = new FileAuthenticator(files.getValue());
         revokedTokens.addHashes(files.getValue().revokedHashes());
     }
@@ -54,8 +50,7 @@ final class TokenRegistry {
     private static TokenFiles parseFiles(List<String> texts) {
         Map<String, TokenEntry> entriesByHash = new HashMap<>();
         TokenEntry.parseFile(texts.getFirst()).forEach(entry -> entriesByHash.put(entry.hash(), entry));
-        List<TokenEntry> revoked = texts.getLast().isEmpty() ? List.of() : TokenEntry.parseFile(texts.getLast());
-        Set<String> revokedHashes = revoked.stream().map(TokenEntry::hash).collect(Collectors.toSet());
+        Set<String> revokedHashes = TokenEntry.parseRevokedHashes(texts.getFirst());
         entriesByHash.keySet().removeAll(revokedHashes);
         return new TokenFiles(entriesByHash, revokedHashes);
     }
