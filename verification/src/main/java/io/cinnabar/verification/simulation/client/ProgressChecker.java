@@ -1,5 +1,6 @@
 package io.cinnabar.verification.simulation.client;
 
+import io.cinnabar.consensus.StepLimit;
 import io.cinnabar.protocol.admin.AdminRequest;
 import io.cinnabar.protocol.admin.SalesState;
 import io.cinnabar.protocol.inventory.DepartureId;
@@ -137,13 +138,29 @@ public final class ProgressChecker {
         context.events().runFor(POLL_NANOS);
     }
 
-    /** Does what the status asks of the operator. A cluster without a failed replica must need no correction. */
+    /** Does what the status asks of the operator. Without a failed replica, only a withheld step may need it. */
     private void correctClocksIfRequested(SimulatedMachine machine) {
+        correctClocksIfStepIsWithheld(cluster);
         if (intactMachines.size() < cluster.getMachines().size()
                 && !hasAgreeingMajority()
                 && machine.isResponsive()
                 && machine.getStatus().health().sales() == SalesState.CLOCK_UNSYNCHRONIZED) {
             cluster.getMachines().forEach(member -> member.setWallOffsetMillis(0));
+        }
+    }
+
+    /** Corrects all clocks if the leader refuses requests, and a majority of the voters' clocks is beyond the step limit. */
+    public static void correctClocksIfStepIsWithheld(SimulatedCluster cluster) {
+        SimulatedMachine leader = cluster.findLeader();
+        if (leader == null || leader.getStatus().health().sales() != SalesState.CLOCK_UNSYNCHRONIZED) {
+            return;
+        }
+        long maxWallMillis = leader.getStatus().logTime() + StepLimit.WHILE_RUNNING.toMillis();
+        List<Integer> aheadIds = cluster.listMachines(machine -> machine.getWallMillis() > maxWallMillis).stream()
+                .map(SimulatedMachine::getId)
+                .toList();
+        if (leader.getMembership().getCurrentVoters().hasMajority(aheadIds::contains)) {
+            cluster.getMachines().forEach(machine -> machine.setWallOffsetMillis(0));
         }
     }
 

@@ -193,6 +193,7 @@ public final class MembershipOperator {
 
     /** Does what the leader's status asks of the operator. */
     private void correctClocksIfRequested() {
+        ProgressChecker.correctClocksIfStepIsWithheld(cluster);
         SimulatedMachine leader = cluster.findLeader();
         if (leader != null
                 && leader.getStatus().health().warnings().stream()
