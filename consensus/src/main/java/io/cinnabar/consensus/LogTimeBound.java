@@ -37,7 +37,7 @@ final class LogTimeBound {
     private final BitSet accurateClockIds = new BitSet();
 
     private long handOverDelayMillis = MIN_HAND_OVER_DELAY_MILLIS;
-    /** Whether an earlier process saw a large jump, and no log time has been established since. */
+    /** Whether an earlier process or the peers have shown a large jump, and no log time has been established since. */
     private boolean isJumpInherited;
 
     private long nextRequestMillis;
@@ -171,6 +171,10 @@ final class LogTimeBound {
         } else if (response.state() != ClockState.UNKNOWN && response.requestMillis() > lastAnsweredMillis) {
             lastAnsweredMillis = response.requestMillis();
             unsynchronizedTerm = response.state() == ClockState.UNSYNCHRONIZED ? response.term() : -1;
+            // The replicas that have witnessed the jump may restart next.
+            isJumpInherited |= response.state() == ClockState.UNSYNCHRONIZED
+                    && response.maxLogTime() != UNBOUNDED
+                    && context.getWallMillis() - response.minLogTime() > StepLimit.WHILE_RUNNING.toMillis();
             if (response.state() == ClockState.ESTABLISHED) {
                 renewBound(response);
                 setClockAccurate(

@@ -45,6 +45,7 @@ public final class StepLimit {
             return Verdict.ALLOWED;
         }
         if (check == null || bound.isOutageExcluded() || check.hasPeerBound()) {
+            bound.assumeClockJump();
             return Verdict.WITHHELD;
         }
         if (check.isAwaitingResponse()) {

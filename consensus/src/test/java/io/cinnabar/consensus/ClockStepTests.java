@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +98,25 @@ class ClockStepTests {
 
         cluster.getLeader().raft.transferLeadership(restarted.id);
         cluster.runUntil(() -> cluster.getLeader() == restarted);
+
+        assertRefusal(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replicasThatRestartOneByOneWithWrongClocksLearnThatThereWasNoOutage(boolean isLeaderFirst) {
+        TestCluster cluster = startCluster(3);
+        List<TestReplica> order = Stream.concat(
+                        Stream.of(cluster.getLeader()), cluster.getOthers(List.of(cluster.getLeader())).stream())
+                .toList();
+
+        for (int count = 0; count < 2 * order.size(); count++) {
+            TestReplica replica = (isLeaderFirst ? order : order.reversed()).get(count % order.size());
+            cluster.kill(replica);
+            replica.wallOffsetMillis = DAY_MILLIS;
+            cluster.restart(replica);
+            cluster.run(3_000);
+        }
 
         assertRefusal(cluster);
     }
