@@ -19,6 +19,9 @@ public record MemoryUsage(
         long allocatedBytes,
         long freeBytes,
         long opaqueIdBytes) {
+    /** The stamps and dirty bits of an image's lines, with their spare capacity, take up to this fraction of it. */
+    private static final int STAMP_DIVISOR = 12;
+
     /** Returns the sum of the images' lengths, which a checkpoint or a transfer copies. */
     public long getImageBytes() {
         return mutableBytes + freeBytes;
@@ -30,11 +33,12 @@ public record MemoryUsage(
 
     /** Returns the native memory that the state needs once its indexes are built and a snapshot is open. */
     public long getRequiredBytes() {
-        return mutableBytes + getReservedUndoBytes() + Math.max(indexBytes, mutableBytes / 4);
+        return mutableBytes + mutableBytes / 4 + Math.max(indexBytes, mutableBytes / 4);
     }
 
-    /** Returns the part of {@link #getRequiredBytes} that is for undo logs. */
+    /** Returns the part of {@link #getRequiredBytes} that is for undo logs: a quarter of the images, less the stamps for which the indexes leave no room. */
     public long getReservedUndoBytes() {
-        return mutableBytes / 4;
+        long unusedBytes = getRequiredBytes() - mutableBytes - indexBytes - mutableBytes / STAMP_DIVISOR;
+        return Math.min(mutableBytes / 4, unusedBytes);
     }
 }

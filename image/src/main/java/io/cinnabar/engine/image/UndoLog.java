@@ -22,7 +22,9 @@ final class UndoLog {
     /** Small, so that an image with few changes retains little more than its saved lines. */
     private static final int FIRST_BLOCK_LINE_COUNT = 14;
 
-    private static final int LINES_PER_BLOCK = 238;
+    /** Fills 4 KiB. Under an even load all images add a block at once, and that step can exceed a limit on undo logs. */
+    private static final int LINES_PER_BLOCK = 60;
+
     private static final int NUMBERS_OFFSET = Long.BYTES;
 
     private final long heapKey;

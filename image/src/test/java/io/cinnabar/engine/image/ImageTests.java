@@ -129,6 +129,19 @@ class ImageTests {
     }
 
     @Test
+    void anUndoLogGrowsByAtMostOnePage() {
+        int offset = image.allocate(1 << 16);
+        try (ImageVersion _ = image.capture(1)) {
+            for (int line = 0; line < 1000; line++) {
+                long undoBytes = image.getUndoBytes();
+                image.putLong(offset + line * Image.LINE_BYTES, 1);
+
+                assertThat(image.getUndoBytes() - undoBytes).isLessThanOrEqualTo(4096);
+            }
+        }
+    }
+
+    @Test
     void deltaHasOnlyTheChangedLines() {
         int offset = image.allocate(1 << 16);
         image.putLong(offset, 1);

@@ -97,8 +97,22 @@ class MemoryMonitorTests implements PeerTransport {
         MemoryLimit limit = new MemoryLimit(1000);
         assertThat(limit.computeMaxUndoBytes(new MemoryUsage(400, 0, 100, 50, 550, 0, 0)))
                 .isEqualTo(500);
-        assertThat(limit.computeMaxUndoBytes(new MemoryUsage(800, 0, 200, 50, 1050, 0, 0)))
+        assertThat(limit.computeMaxUndoBytes(new MemoryUsage(800, 0, 100, 50, 1050, 0, 0)))
                 .isEqualTo(200);
+    }
+
+    @Test
+    void aFullStateWithItsStampsAndUndoLogsFitsTheLimit() {
+        long mutableBytes = 12_000;
+        long stampBytes = 960;
+        for (long indexBytes = 0; indexBytes <= mutableBytes; indexBytes += 500) {
+            long allocatedBytes = mutableBytes + stampBytes + indexBytes;
+            MemoryUsage usage = new MemoryUsage(mutableBytes, 0, indexBytes, 0, allocatedBytes, 0, 0);
+            MemoryLimit limit = new MemoryLimit(usage.getRequiredBytes());
+
+            assertThat(limit.computeMaxUndoBytes(usage))
+                    .isBetween(mutableBytes / 6, limit.stateBytes() - allocatedBytes);
+        }
     }
 
     @Test
