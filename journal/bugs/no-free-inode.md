@@ -7,12 +7,12 @@
 **Cause.** Each generation of the metadata is a new file with a new seal, and `identity` and `members` are replaced by new files.
 
 **Fix.** `SpareFiles` keeps up to four obsolete metadata files instead of deleting them. When the disk refuses a new file, one is renamed and overwritten, which needs no inode and no block.
-The predecessor then becomes a spare, so this can go on without limit. A restore is still recognized: a restored generation's name no longer exists, so it gets another inode than it records.
+The predecessor then becomes a spare, so this [can go on without limit](fixes2-member-writes-use-up-spare-files.md). A restore is still recognized: a restored generation's name no longer exists, so it gets another inode than it records.
 
 **Other option.** Deleting an empty file to free its inode loses the race against the program that took the others.
 
 **Left.** Sales and checkpoints need new files, so they stop, and cancellations stop once the log's files are used up. If another program takes a large disk's last bytes once,
-the [reserve](../disk-quotas.md) is left for them; one that keeps writing takes that too. A copy-on-write file system needs space to overwrite.
+the [reserve](../disk-quotas.md) is left for them; one that keeps writing takes that too. A copy-on-write file system needs space to overwrite, and so does metadata that outgrows its spare's last block.
 
 **Tests.** `SpareFilesTests`; `FullDiskScenarioTests.followersWithoutAFreeInodeElectALeader` and `replicasWithoutAFreeInodeRestartAndElectALeader`.
 

@@ -129,6 +129,11 @@ public final class DiskFileSystem implements FileSystem {
     }
 
     @Override
+    public boolean tryExchange(String firstName, String secondName) {
+        return NameExchange.tryExchange(directory.resolve(firstName), directory.resolve(secondName));
+    }
+
+    @Override
     public void delete(String name) {
         try {
             Files.deleteIfExists(directory.resolve(name));

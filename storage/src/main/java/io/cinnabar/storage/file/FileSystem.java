@@ -47,6 +47,11 @@ public interface FileSystem {
         delete(name);
     }
 
+    /** Atomically gives two files each other's name, and returns false if either is absent or the platform cannot. */
+    default boolean tryExchange(String firstName, String secondName) {
+        return false;
+    }
+
     /** Gives the file a second name, which must not exist. */
     void link(String sourceName, String targetName);
 

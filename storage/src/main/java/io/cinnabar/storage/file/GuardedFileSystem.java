@@ -117,12 +117,27 @@ public final class GuardedFileSystem implements FileSystem {
         requireSameDirectory();
         quota.runWithReserve(() -> disk.rename(sourceName, targetName));
         GuardedFile replaced = files.remove(targetName);
-        GuardedFile renamed = files.remove(sourceName);
-        if (renamed != null) {
-            renamed.getInode().setName(targetName);
-            files.put(targetName, renamed);
-        }
+        assignName(files.remove(sourceName), targetName);
         return Optional.ofNullable(replaced);
+    }
+
+    @Override
+    public synchronized boolean tryExchange(String firstName, String secondName) {
+        requireSameDirectory();
+        if (!disk.tryExchange(firstName, secondName)) {
+            return false;
+        }
+        GuardedFile first = files.remove(firstName);
+        assignName(files.remove(secondName), firstName);
+        assignName(first, secondName);
+        return true;
+    }
+
+    private void assignName(@Nullable GuardedFile file, String name) {
+        if (file != null) {
+            file.getInode().setName(name);
+            files.put(name, file);
+        }
     }
 
     @Override

@@ -33,8 +33,15 @@ public final class MemoryFileSystem implements FileSystem {
         ROLL_BACK_BLOCKS
     }
 
-    /** Gives {@code file} the name, or unlinks it if {@code name} is null. */
-    private record Link(MemoryFile file, @Nullable String name) {}
+    /** Gives {@code file} the name, or unlinks it if {@code name} is null. {@code partner} is atomic with it. */
+    private record Link(
+            MemoryFile file,
+            @Nullable String name,
+            @Nullable Link partner) {
+        Link(MemoryFile file, @Nullable String name) {
+            this(file, name, null);
+        }
+    }
 
     private static final long NEVER = -1;
 
@@ -308,6 +315,16 @@ public final class MemoryFileSystem implements FileSystem {
     }
 
     @Override
+    public synchronized boolean tryExchange(String firstName, String secondName) {
+        beginOperation("exchange", firstName);
+        if (!files.containsKey(firstName) || !files.containsKey(secondName)) {
+            return false;
+        }
+        addLink(new Link(getFile(firstName), secondName, new Link(getFile(secondName), firstName)));
+        return true;
+    }
+
+    @Override
     public synchronized void link(String sourceName, String targetName) {
         beginOperation("link", sourceName);
         addLink(new Link(new MemoryFile(getFile(sourceName)), targetName));
@@ -396,6 +413,9 @@ public final class MemoryFileSystem implements FileSystem {
         directory.values().remove(link.file());
         if (link.name() != null) {
             directory.put(link.name(), link.file());
+        }
+        if (link.partner() != null) {
+            applyLink(directory, link.partner());
         }
     }
 

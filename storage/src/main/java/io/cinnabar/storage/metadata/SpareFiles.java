@@ -26,16 +26,23 @@ final class SpareFiles {
      * Replaces any file of that name by one with synced content. The name is not durable yet.
      *
      * @param content is called when the file exists, and may be called again for another inode
+     * @return whether that took a spare
      */
-    void writeFile(String name, Supplier<byte[]> content) {
+    boolean writeFile(String name, Supplier<byte[]> content) {
+        if (fileSystem.exists(name) && getSize(name) > 0) {
+            // An interrupted attempt may have made it of a spare.
+            discardFile(name);
+        }
         try (FileHandle file = fileSystem.create(name)) {
             writeContent(file, content.get());
+            return false;
         } catch (DiskFullException e) {
             try (FileHandle file = takeSpare(name, Comparator.comparingLong(this::getSize), e)) {
                 writeContent(file, content.get());
             }
             // Otherwise a power loss could keep a later name together with the refused file of this one.
             fileSystem.syncDirectory();
+            return true;
         }
     }
 
@@ -52,9 +59,14 @@ final class SpareFiles {
     /** Is {@link FileSystem#replaceFile}. */
     void replaceFile(String name, byte[] content) {
         String temporaryName = name + ".tmp";
-        writeFile(temporaryName, () -> content);
-        fileSystem.rename(temporaryName, name);
-        fileSystem.syncDirectory();
+        // A rename would free the predecessor, which has to take the place of the spare.
+        if (writeFile(temporaryName, () -> content) && fileSystem.tryExchange(temporaryName, name)) {
+            fileSystem.syncDirectory();
+            discardFile(temporaryName);
+        } else {
+            fileSystem.rename(temporaryName, name);
+            fileSystem.syncDirectory();
+        }
     }
 
     /** Deletes an obsolete file, or keeps it as a spare. */

@@ -18,6 +18,9 @@ class SpareFilesTests {
     private static final DirectoryIdentity IDENTITY = new DirectoryIdentity(new UUID(1, 2), 2, 5);
     private static final VersionRange RELEASE = SoftwareVersion.FORMAT_VERSIONS;
 
+    /** Gives the file the length of one with 100 bytes of metadata, so that either fits into the other. */
+    private static final int MEMBERS_BYTES = 133;
+
     enum Shortage {
         INODES,
         BLOCKS
@@ -66,6 +69,27 @@ class SpareFilesTests {
 
     @ParameterizedTest
     @EnumSource
+    void writesOfTheMembersUseUpNoSpareAndSurviveAPowerLoss(Shortage shortage) {
+        for (int seed = 0; seed < 300; seed++) {
+            MemoryFileSystem disk = new MemoryFileSystem(seed);
+            DataDirectory directory = openFullDirectory(disk, shortage);
+            for (int writeCount = 0; writeCount < 6; writeCount++) {
+                directory.writeMembers(new byte[MEMBERS_BYTES]);
+            }
+            directory.writeMetadata(new byte[100], 0);
+            disk.crashAfter(seed % 10);
+            var _ = catchThrowableOfType(SimulatedCrashException.class, () -> directory.writeMembers(new byte[1]));
+            disk.losePower();
+
+            try (DataDirectory reopened = DataDirectory.open(disk, IDENTITY)) {
+                assertThat(reopened.getCondition()).as("seed=%d", seed).isEqualTo(Condition.INTACT);
+                assertThat(reopened.getMembers().length).isIn(MEMBERS_BYTES, 1);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void restoreInPlaceIsACopyAlthoughInodesAreReused(Shortage shortage) {
         MemoryFileSystem disk = new MemoryFileSystem(1);
         DataDirectory directory = openFullDirectory(disk, shortage);
@@ -87,6 +111,7 @@ class SpareFilesTests {
         DataDirectory.format(disk, IDENTITY, new VersionRange(RELEASE.min(), RELEASE.min()));
         DataDirectory directory = DataDirectory.open(disk, IDENTITY);
         directory.writeMetadata(new byte[100], 0);
+        directory.writeMembers(new byte[MEMBERS_BYTES]);
         // The formatted generation is a shorter spare, and this file system counts bytes where a real one counts
         // blocks.
         disk.listFiles().stream().filter(name -> name.startsWith("spare-")).forEach(disk::delete);
