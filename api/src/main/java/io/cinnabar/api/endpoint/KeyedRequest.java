@@ -32,6 +32,8 @@ import java.util.stream.Stream;
 
 /** Runs one request under the first of its {@link KeyScopes} that has a record of it, or else under the current one. */
 final class KeyedRequest {
+    private static final int SALE_STATUS = 201;
+
     private final KeyScopes scopes;
     private final NamedInventory inventory;
     private final Supplier<KeyedBooking> booking;
@@ -101,7 +103,10 @@ final class KeyedRequest {
         return runIfUsed(scopes.current(), booking.get().saleDepartures(), formerResponse);
     }
 
-    /** Only a booking that still exists names its seller, so a retailer gets no receipt of one that has ended. */
+    /**
+     * Only a booking that still exists names its seller, so a retailer gets no receipt of a sale that has ended. It does get the
+     * result of a change, such as the cancellation, since that request states the booking's reference.
+     */
     private CompletableFuture<Response> requireOwnBooking(
             ScopedId formerId,
             CompletableFuture<Response> formerResponse,
@@ -112,9 +117,16 @@ final class KeyedRequest {
                     case OWN -> completedFuture(response);
                     case FOREIGN -> otherwise.get();
                     case ABSENT ->
-                        failedFuture(new ProblemException(Problem.from(NamedRejection.from(
-                                new Rejection(Rejection.Cause.BOOKING_ENDED, Rejection.NO_LINE, null, 0)))));
+                        response.status() == SALE_STATUS
+                                ? failedFuture(createEndedProblem())
+                                : completedFuture(response);
                 }));
+    }
+
+    /** The key has sold a booking, so the outcome cannot be {@code NOT_APPLIED}. */
+    private static ProblemException createEndedProblem() {
+        Rejection rejection = new Rejection(Rejection.Cause.BOOKING_ENDED, Rejection.NO_LINE, null, 0);
+        return new ProblemException(Problem.from(NamedRejection.from(rejection))).withUnknownOutcome();
     }
 
     /** Passes the response under {@code formerId} to {@code onRecorded}, if the state has a record of this request there. */

@@ -143,6 +143,22 @@ class KeyOwnerTests {
         assertThat(reply.response().body())
                 .doesNotContain(foreignReceipt.get("id").asString());
         reply.expectProblem(410, "booking-ended");
+        assertThat(reply.response().body()).contains("UNKNOWN");
+    }
+
+    @Test
+    void aRetailerFindsTheResultOfItsCancellationFromBeforeTls() throws Exception {
+        ApiClient application = startCluster(false, FormatVersion.CURRENT);
+        String path = "/v1/bookings/%s/cancel"
+                .formatted(sell(application, "order-1").get("reference").asString());
+        String body = "{'expected_version': 1}";
+        JsonNode receipt = application.send("POST", path, body, RANDOM_KEY).expectStatus(200);
+        cluster.enableTls();
+
+        ApiClient retailer = cluster.reissueToken("shop", Role.RETAIL);
+
+        assertThat(retailer.send("POST", path, body, RANDOM_KEY).expectStatus(200))
+                .isEqualTo(receipt);
     }
 
     @Test
