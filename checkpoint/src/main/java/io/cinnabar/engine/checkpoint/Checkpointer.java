@@ -67,6 +67,12 @@ public final class Checkpointer {
     /** The {@link FileDetailsStore#getAppendedBytes} from which a recount is due. */
     private long recountBytes;
 
+    /**
+     * Whether a collection has begun since the last recount. It counts the details as live that were released between its
+     * snapshot and its planning, and without new details no recount would ever correct that.
+     */
+    private boolean hasCollectedSinceRecount;
+
     /** The {@link FileDetailsStore#getAppendedBytes} when the last checkpoint began. */
     private long lastAppendedBytes;
 
@@ -251,7 +257,8 @@ public final class Checkpointer {
                             nowNanos, details.getAppendedBytes(), details.getLiveBytes()))
                     .withExpectedBytes(
                             Math.clamp(LOOKAHEAD_INTERVAL_COUNT * intervalBytes, 0, budget.headroomBytes() / 2));
-            isRecountDue = collector.isIdle() && details.getAppendedBytes() >= recountBytes;
+            isRecountDue = collector.isIdle()
+                    && (details.getAppendedBytes() >= recountBytes || (intervalBytes == 0 && hasCollectedSinceRecount));
         }
 
         void tick() {
@@ -432,6 +439,7 @@ public final class Checkpointer {
 
         private void finishScan(DetailsScan scan) {
             if (scan.recount() != null) {
+                hasCollectedSinceRecount = false;
                 try (Checkpoint stored = store.acquire()) {
                     long stateBytes = stored.getImageBytes() + details.getLiveBytes();
                     recountBytes = details.getAppendedBytes() + RECOUNT_STATE_FACTOR * stateBytes;
@@ -439,6 +447,7 @@ public final class Checkpointer {
             }
             DetailsCollection collection = scan.collection();
             if (collection != null) {
+                hasCollectedSinceRecount = true;
                 collector.start(collection, details);
             }
         }
