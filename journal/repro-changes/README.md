@@ -70,7 +70,7 @@ The authors of the fixes wrote these, and another model read each diff.
 
 | Diff | Why the copy is as strict |
 |---|---|
-| [api-erasure-expired-forward](api-erasure-expired-forward.diff), [retry-optional-version](retry-optional-version.diff), [retry-example-random-booking-id](retry-example-random-booking-id.diff) | They step the clock by weeks or years, which is now withheld. One added line confirms it. |
+| [api-erasure-expired-forward](api-erasure-expired-forward.diff), [clients-erasure-by-event-reference](clients-erasure-by-event-reference.diff), [retry-optional-version](retry-optional-version.diff), [retry-example-random-booking-id](retry-example-random-booking-id.diff) | They step the clock by weeks or years, which is now withheld. One added line confirms it. |
 | [topology-diverged-reader-serves-after-restart](topology-diverged-reader-serves-after-restart.diff) | Its divergence came from a fork, which is now refused. The copy inverts a bit of the reader's memory, and also requires an answer. |
 | [topology-status-crashes-with-reader](topology-status-crashes-with-reader.diff) | Restarted voters now report a digest, so the copy also stops them all. |
 | [leads-semicolon-drops-wheelchair-space](leads-semicolon-drops-wheelchair-space.diff) | An invalid file exits with 1, not 2. The copy also requires the line and the field in the message. |
